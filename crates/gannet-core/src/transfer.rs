@@ -24,6 +24,9 @@ pub const RELEASED_TREE_BYTES: u64 = 0;
 #[error("{0}")]
 pub struct BlockStorageError(pub String);
 
+/// The result of [`BlockStorage::read_header`].
+pub type BlockHeader = (VerifiedBlock, u64);
+
 /// Ends when a read that was [`BlockRead::Pending`] is worth repeating.
 pub type BlockFetch = Pin<Box<dyn Future<Output = ()> + Send>>;
 
@@ -61,6 +64,16 @@ pub trait BlockStorage: Send + Sync {
         _later_keys: &[Option<(RepositoryId, BlockId)>],
     ) -> Result<BlockRead, BlockStorageError> {
         self.read_block(repository, id).map(BlockRead::Ready)
+    }
+
+    /// Returns a block with the same children as `id`, if that is held, and the number of bytes that it lacks.
+    /// It does not wait for remote storage, and is `id` itself unless that is there.
+    fn read_header(
+        &self,
+        repository: &RepositoryId,
+        id: &BlockId,
+    ) -> Result<Option<BlockHeader>, BlockStorageError> {
+        Ok(read_verified(self, repository, id)?.map(|block| (block, 0)))
     }
 
     /// Returns the stored prefixes of those of `ids` that have one.
@@ -551,6 +564,23 @@ pub fn measure_tree<E>(
     Ok(Some(measured))
 }
 
+/// Like [`measure_tree`], for a function that reads headers.
+pub fn measure_headers<E>(
+    root: BlockId,
+    mut read_header: impl FnMut(&BlockId) -> Result<Option<BlockHeader>, E>,
+    contains_all: impl FnMut(&[BlockId]) -> Result<bool, E>,
+) -> Result<Option<Root>, E> {
+    let mut omitted_bytes = 0;
+    let read = |id: &BlockId| {
+        let header = read_header(id)?.inspect(|(_, byte_count)| omitted_bytes += byte_count);
+        Ok(header.map(|(block, _)| block))
+    };
+    Ok(measure_tree(root, read, contains_all)?.map(|root| Root {
+        tree_bytes: (root.tree_bytes + omitted_bytes).min(crate::block::MAX_TREE_BYTES),
+        ..root
+    }))
+}
+
 /// Reads a block that [`BlockStorage::read_block`] has checked, as a [`VerifiedBlock`].
 pub fn read_verified(
     storage: &(impl BlockStorage + ?Sized),
@@ -567,9 +597,9 @@ pub fn measure_stored_tree(
     repository: &RepositoryId,
     root: BlockId,
 ) -> Result<Option<Root>, BlockStorageError> {
-    measure_tree(
+    measure_headers(
         root,
-        |id| read_verified(storage, repository, id),
+        |id| storage.read_header(repository, id),
         |ids| Ok(!storage.contains_blocks(repository, ids)?.contains(&false)),
     )
 }

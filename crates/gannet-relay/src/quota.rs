@@ -199,6 +199,14 @@ impl BlockStorage for Accounting {
         Ok((self.sealer.read_block(repository, id)?).map(VerifiedBlock::into_bytes))
     }
 
+    fn read_header(
+        &self,
+        repository: &RepositoryId,
+        id: &BlockId,
+    ) -> Result<Option<transfer::BlockHeader>, transfer::BlockStorageError> {
+        Ok(self.blocks.read_header(repository, id)?)
+    }
+
     fn try_read_block(
         &self,
         repository: &RepositoryId,

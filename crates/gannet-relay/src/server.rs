@@ -119,7 +119,7 @@ impl Relay {
             quota_bytes: config.block_quota_bytes,
             repository_quota_bytes: config.repository_quota_bytes,
             is_exclusive: true,
-            allows_live_backup: true,
+            is_spool: true,
             ..BlockStoreOptions::default()
         };
         if config.should_repair {

@@ -40,17 +40,14 @@ use self::{cache::Cache, directory::PackDirectory, location::PackLocation, reade
 /// The default of [`SealerOptions::pack_bytes`].
 pub const DEFAULT_PACK_BYTES: u64 = 64 << 20;
 /// The default of [`SealerOptions::max_spool_age`].
-pub const DEFAULT_MAX_SPOOL_AGE: Duration = Duration::from_secs(24 * 3600);
+pub const DEFAULT_MAX_SPOOL_AGE: Duration = Duration::from_secs(2 * 24 * 3600);
 /// The default of [`SealerOptions::cache_bytes`].
 pub const DEFAULT_CACHE_BYTES: u64 = 256 << 30;
 
 const CACHE_DIRECTORY_NAME: &str = "pack-cache";
 
-/// See [`SealerOptions::before_deletion`].
-pub type DeletionHook = Arc<dyn Fn() -> Result<(), PackError> + Send + Sync>;
-
 /// Where and when blocks are sealed.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct SealerOptions {
     /// The catalog of the bucket. Without one, sealed packs are on the store's volumes.
     pub catalog: Option<Arc<Catalog>>,
@@ -60,8 +57,6 @@ pub struct SealerOptions {
     pub max_spool_age: Duration,
     /// The most bytes of the bucket's packs on the local disk.
     pub cache_bytes: u64,
-    /// Called before packs are dropped from the catalog, which waits until it succeeds.
-    pub before_deletion: Option<DeletionHook>,
 }
 
 impl Default for SealerOptions {
@@ -71,7 +66,6 @@ impl Default for SealerOptions {
             pack_bytes: DEFAULT_PACK_BYTES,
             max_spool_age: DEFAULT_MAX_SPOOL_AGE,
             cache_bytes: DEFAULT_CACHE_BYTES,
-            before_deletion: None,
         }
     }
 }

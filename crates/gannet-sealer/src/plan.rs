@@ -225,8 +225,10 @@ impl Shared {
         let directory = PackDirectory::new(&self.get_volume_path(pack.volume)?);
         let (mut gaps, mut start) = (Vec::new(), 0);
         // The trailer is authentic, unlike the offsets in the index.
-        crate::location::PackLocation::read_trailer(&directory, &get_info(pack))?;
-        for entry in self.list_live_entries(&directory, pack)? {
+        let (entries, true) = self.list_live_entries(&directory, pack)? else {
+            return Ok(());
+        };
+        for entry in entries {
             gaps.push(start..entry.offset);
             start = entry.get_range().end;
         }

@@ -22,7 +22,7 @@ const MAX_REQUEST_CHUNKS: u64 = 8;
 /// The most bytes of one reader's further requests that are fetched ahead.
 const MAX_LOOK_AHEAD_BYTES: u64 = 32 << 20;
 /// The wait before the readers of a failed request repeat it.
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 type Fetch = Box<dyn FnOnce() + Send>;
 
@@ -174,8 +174,8 @@ impl Shared {
         if self.cache.claim((pack, chunks.start)) {
             let shared = self.clone();
             self.fetch_pool.submit(move || {
-                shared.finish_fetch(shared.read_sealed_block(&location, &id).map(drop));
-                shared.cache.remove(pack, chunks.start..chunks.start + 1);
+                let result = shared.read_sealed_block(&location, &id).map(drop);
+                shared.finish_fetch(pack, chunks.start..chunks.start + 1, result);
             });
         }
     }
@@ -233,51 +233,72 @@ impl Shared {
             while looks_ahead && run.end < end && self.cache.claim((pack.number, run.end)) {
                 run.end += 1;
             }
-            let shared = self.clone();
+            let is_in_run = |location: &&SealedLocation| {
+                location.pack.number == pack.number && location.offset < run.end * CHUNK_BYTES
+            };
+            let ends = locations
+                .iter()
+                .filter(is_in_run)
+                .map(|location| get_range(location).end);
+            let (shared, needed_end) = (self.clone(), ends.max().unwrap_or(0));
             self.fetch_pool.submit(move || {
-                let result = shared.fetch_run(&pack, &mut run);
-                shared.finish_fetch(result);
-                shared.cache.remove(pack.number, run);
+                let result = shared.fetch_run(&pack, &mut run, needed_end);
+                shared.finish_fetch(pack.number, run, result);
             });
         }
         Ok(())
     }
 
     /// Stores the chunks `run` of `pack` as they arrive, and advances the start of `run` past each.
-    fn fetch_run(&self, pack: &SealedPack, run: &mut Range<u64>) -> Result<(), SealError> {
-        let end = (run.end * CHUNK_BYTES).min(pack.length);
-        let range = (run.start * CHUNK_BYTES).min(end.saturating_sub(1))..end;
+    /// The requested blocks among them end at `needed_end`.
+    fn fetch_run(
+        &self,
+        pack: &SealedPack,
+        run: &mut Range<u64>,
+        needed_end: u64,
+    ) -> Result<(), SealError> {
         let (catalog, info) = (self.get_catalog()?, get_info(pack));
-        let mut store_parts = || {
-            let mut buffer = BytesMut::new();
-            for part in catalog.open_range(&info, range.clone())? {
+        let run_end = (run.end * CHUNK_BYTES).min(pack.length);
+        let mut store_chunks = |end: u64| {
+            let (start, mut buffer) = (run.start * CHUNK_BYTES, BytesMut::new());
+            for part in catalog.open_range(&info, start.min(end.saturating_sub(1))..end)? {
                 buffer.extend_from_slice(&part?);
-                while !run.is_empty()
-                    && let length =
-                        CHUNK_BYTES.min(end.saturating_sub(run.start * CHUNK_BYTES)) as usize
-                    && buffer.len() >= length
+                while let length @ 1.. =
+                    CHUNK_BYTES.min(end.saturating_sub(run.start * CHUNK_BYTES))
+                    && buffer.len() as u64 >= length
                 {
-                    (self.cache).store((pack.number, run.start), buffer.split_to(length).freeze());
+                    let chunk = buffer.split_to(length as usize).freeze();
+                    self.cache.store((pack.number, run.start), chunk);
                     run.start += 1;
                 }
             }
             Ok(())
         };
-        match store_parts() {
-            Err(PackError::Corrupt { .. }) => catalog.confirm_read_error(&info)?,
+        match store_chunks(run_end) {
+            Err(PackError::Corrupt { .. }) => {
+                catalog.confirm_read_error(&info)?;
+                // The object is truncated, but may have these blocks. A later one misses in their short chunk.
+                let is_known = pack.lost_count > 0 || pack.has_garbage();
+                if store_chunks(needed_end.min(run_end)).is_ok() && is_known {
+                    return Ok(());
+                }
+            }
             Err(PackError::Lost { .. } | PackError::Dropped { .. }) => {}
             result => return Ok(result?),
         }
         self.recheck_pack(pack).map(drop)
     }
 
-    fn finish_fetch(&self, result: Result<(), SealError>) {
-        if self.record_result(
+    /// Releases the claims on the chunks `unfetched` of `pack`. Their readers ask again, so that is delayed.
+    fn finish_fetch(&self, pack: i64, unfetched: Range<u64>, result: Result<(), SealError>) {
+        self.record_result(
             &self.read_error,
             result.err(),
             "cannot read from the bucket",
-        ) {
+        );
+        if !unfetched.is_empty() {
             thread::sleep(RETRY_DELAY);
+            self.cache.remove(pack, unfetched);
         }
     }
 }

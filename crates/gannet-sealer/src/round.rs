@@ -164,9 +164,6 @@ impl Shared {
                 (packs.iter()).for_each(|pack| self.cache.remove_pack(pack.number));
                 let infos = Vec::from_iter(packs.iter().map(get_info));
                 let location = self.get_location(volume)?;
-                if let (BUCKET_VOLUME, Some(hook)) = (volume, &self.options.before_deletion) {
-                    hook()?;
-                }
                 self.store.confirm_empty_packs(&packs)?;
                 repeat_if_transient(|| location.delete(&infos))?;
                 // A reader may have fetched chunks meanwhile.

@@ -27,7 +27,7 @@ impl Shared {
     /// and the lost ones that are intact as held.
     pub(crate) fn read_pack(&self, pack: &SealedPack) -> Result<PackContent, SealError> {
         let (location, info) = (self.get_location(pack.volume)?, get_info(pack));
-        let entries = self.list_live_entries(&*location, pack)?;
+        let (entries, has_trailer) = self.list_live_entries(&*location, pack)?;
         let mut content = PackContent::default();
         let blocks = match read_entries(&*location, &info, &entries) {
             Err(PackError::Lost { .. } | PackError::Dropped { .. }) => vec![None; entries.len()],
@@ -44,6 +44,9 @@ impl Shared {
         }
         if !content.lost_ids.is_empty() {
             self.lose_blocks(pack, &content.lost_ids)?;
+        } else if !has_trailer && !pack.has_garbage() {
+            // Only the trailer can rebuild the index.
+            self.store.request_rewrite(pack)?;
         }
         Ok(content)
     }
@@ -65,28 +68,25 @@ impl Shared {
         Ok(self.store.lose_sealed_blocks(pack, blocks)?)
     }
 
-    /// Returns the entries of `pack` that the index has, in the pack's order.
+    /// Returns the entries of `pack` that the index has, in the pack's order, and whether its trailer is intact.
     pub(crate) fn list_live_entries(
         &self,
         location: &dyn PackLocation,
         pack: &SealedPack,
-    ) -> Result<Vec<PackEntry>, SealError> {
+    ) -> Result<(Vec<PackEntry>, bool), SealError> {
         match location.read_trailer(&get_info(pack)) {
             Ok(trailer) => {
                 let ids = Vec::from_iter(trailer.entries.iter().map(|entry| BlockId(entry.id)));
                 let entries = trailer.entries.into_iter();
                 let entries = entries.zip(self.store.has_pack_rows(pack, &ids)?);
-                Ok(Vec::from_iter(
-                    entries.filter_map(|(entry, is_live)| is_live.then_some(entry)),
-                ))
+                let live = entries.filter_map(|(entry, is_live)| is_live.then_some(entry));
+                Ok((live.collect(), true))
             }
             Err(PackError::Corrupt { .. } | PackError::Lost { .. } | PackError::Dropped { .. }) => {
                 let rows = self.store.list_pack_rows(pack)?.into_iter();
-                Ok(Vec::from_iter(rows.map(|(id, offset, length)| PackEntry {
-                    id: id.0,
-                    offset,
-                    length,
-                })))
+                let entries =
+                    rows.map(|(BlockId(id), offset, length)| PackEntry { id, offset, length });
+                Ok((entries.collect(), false))
             }
             Err(error) => Err(error.into()),
         }

@@ -24,8 +24,8 @@ use gannet_store::{BlockStore, BlockStoreOptions, ReleasePlan, StepCallback};
 use tempfile::tempdir;
 
 const DIRECTORY_VARIABLE: &str = "GANNET_TEST_ERASED_STORE";
-/// Set in a child process whose store allows live backups.
-const LIVE_BACKUP_VARIABLE: &str = "GANNET_TEST_LIVE_BACKUP";
+/// Set in a child process whose store is a relay's spool.
+const SPOOL_VARIABLE: &str = "GANNET_TEST_SPOOL";
 const REPOSITORY: RepositoryId = RepositoryId([1; 32]);
 const BLOCK_BYTES: usize = 8000;
 
@@ -54,9 +54,9 @@ fn open_store(directory: &Path) -> BlockStore {
     BlockStore::open(directory, BlockStoreOptions::default()).unwrap()
 }
 
-fn open_store_with(directory: &Path, allows_live_backup: bool) -> BlockStore {
+fn open_store_with(directory: &Path, is_spool: bool) -> BlockStore {
     let options = BlockStoreOptions {
-        allows_live_backup,
+        is_spool,
         ..BlockStoreOptions::default()
     };
     BlockStore::open(directory, options).unwrap()
@@ -110,6 +110,11 @@ fn assert_erased(directory: &Path, initial_bytes: u64, is_erased: fn(u64) -> boo
     let freed_share = freed_bytes as f64 / (get_block_count() / 2 * BLOCK_BYTES as u64) as f64;
     println!("freed {:.1}% of the erased bytes", freed_share * 100.0);
     assert!(freed_share >= 0.9);
+    assert_only_kept_blocks_remain(directory, is_erased);
+}
+
+#[track_caller]
+fn assert_only_kept_blocks_remain(directory: &Path, is_erased: fn(u64) -> bool) {
     // A repair would index any copy of an erased block that a pack still has.
     let report = BlockStore::repair(directory, BlockStoreOptions::default()).unwrap();
     assert_eq!(
@@ -179,22 +184,22 @@ fn create_erasure_command(disk: &Disk) -> Command {
 #[test]
 fn erasure_resumes_after_errors_kills_and_power_loss() {
     if let Some(directory) = env::var_os(DIRECTORY_VARIABLE) {
-        let allows_live_backup = env::var_os(LIVE_BACKUP_VARIABLE).is_some();
-        let store = open_store_with(directory.as_ref(), allows_live_backup);
+        let is_spool = env::var_os(SPOOL_VARIABLE).is_some();
+        let store = open_store_with(directory.as_ref(), is_spool);
         return erase_blocks(&store, is_odd, &|| true);
     }
     run_fault_rounds(false);
 }
 
 #[test]
-fn pack_replacement_resumes_after_errors_kills_and_power_loss() {
+fn spool_erasure_continues_after_errors_kills_and_power_loss() {
     run_fault_rounds(true);
 }
 
 #[test]
 fn kept_blocks_stay_in_the_same_file_at_every_step_of_a_live_compaction() {
     let directory = tempdir().unwrap();
-    let initial_bytes = fill_store(directory.path());
+    fill_store(directory.path());
     let store = open_store_with(directory.path(), true);
     let pack_path = list_files(directory.path(), ".pack").remove(0);
     let check_backup = || {
@@ -210,7 +215,30 @@ fn kept_blocks_stay_in_the_same_file_at_every_step_of_a_live_compaction() {
     erase_blocks(&store, is_odd, &check_backup);
     assert!(check_backup());
     drop(store);
-    assert_erased(directory.path(), initial_bytes, is_odd);
+    assert_only_kept_blocks_remain(directory.path(), is_odd);
+}
+
+#[test]
+fn replacement_that_0_4_0_left_unfinished_is_completed_or_deleted() {
+    for is_indexed in [false, true] {
+        let directory = tempdir().unwrap();
+        fill_store(directory.path());
+        let path = list_files(directory.path(), ".pack").remove(0);
+        let replacement = path.with_added_extension("0123456789abcdef.new");
+        fs::copy(&path, &replacement).unwrap();
+        fs::write(if is_indexed { &path } else { &replacement }, "outdated").unwrap();
+        if is_indexed {
+            let index = rusqlite::Connection::open(directory.path().join("blocks.sqlite"));
+            let update = "UPDATE packs SET name = name || '.0123456789abcdef.new'";
+            index.unwrap().execute(update, []).unwrap();
+        }
+        let report = open_store_with(directory.path(), true).verify().unwrap();
+        assert_eq!(
+            (report.checked.block_count, report.damaged_blocks),
+            (get_block_count(), vec![])
+        );
+        assert!(!replacement.exists());
+    }
 }
 
 #[test]
@@ -290,14 +318,14 @@ fn restored_pack_of_the_indexed_length_is_indexed_again_after_a_failed_read() {
     assert!(store.read_block(&REPOSITORY, &ids[1]).unwrap().is_some());
 }
 
-fn run_fault_rounds(allows_live_backup: bool) {
+fn run_fault_rounds(is_spool: bool) {
     let run_round = |fault: Option<(u64, u64)>| {
         let directory = tempdir().unwrap();
         let disk = Disk::create(directory.path()).unwrap();
         let initial_bytes = fill_store(&disk.get_path());
         disk.sync_all().unwrap();
         let mut command = create_erasure_command(&disk);
-        command.envs(allows_live_backup.then_some((LIVE_BACKUP_VARIABLE, "1")));
+        command.envs(is_spool.then_some((SPOOL_VARIABLE, "1")));
         if let Some((seed, call_index)) = fault {
             let kind = [Fault::Kill, Fault::Kill, Fault::Error, Fault::Full][seed as usize % 4];
             disk.set_fault(kind, call_index).unwrap();
@@ -311,7 +339,11 @@ fn run_fault_rounds(allows_live_backup: bool) {
         assert!(output.status.success(), "after fault {fault:?}: {output:?}");
         let call_count = disk.get_call_count().unwrap();
         println!("fault {fault:?}");
-        assert_erased(&disk.get_path(), initial_bytes, is_odd);
+        match is_spool {
+            // Sealing frees the pages that erased blocks share with kept ones.
+            true => assert_only_kept_blocks_remain(&disk.get_path(), is_odd),
+            false => assert_erased(&disk.get_path(), initial_bytes, is_odd),
+        }
         call_count
     };
     let (call_count, fault_count) = (run_round(None), read_count("GANNET_TEST_FAULT_COUNT", 24));

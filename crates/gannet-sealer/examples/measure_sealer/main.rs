@@ -51,7 +51,7 @@ fn open_store_with(directory: &Path, volumes: Vec<PathBuf>) -> BlockStore {
     let options = BlockStoreOptions {
         volumes,
         is_exclusive: true,
-        allows_live_backup: true,
+        is_spool: true,
         ..BlockStoreOptions::default()
     };
     BlockStore::open(directory, options).unwrap()

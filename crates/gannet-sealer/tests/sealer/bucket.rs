@@ -137,6 +137,28 @@ fn damaged_block_is_lost_alone_and_its_pack_is_rewritten_after_the_refill() {
 }
 
 #[test]
+fn truncated_pack_serves_the_blocks_that_it_has_and_is_rewritten() {
+    let files = generate_files(0..2);
+    for (missing_bytes, absent_count) in [(10, 0), (8000, 4)] {
+        let (site, content) = seal_files(&files);
+        let (key, mut objects) = (find_pack_key(&site), site.get_bucket().get_objects());
+        let length = objects[&key].len() - missing_bytes;
+        objects.get_mut(&key).unwrap().truncate(length);
+        site.get_bucket().set_objects(objects);
+        // The first read finds the damage, after it has served a manifest from the index.
+        content.serve_file(&files[0]);
+        let blocks = files.iter().flat_map(|file| content.serve_file(file));
+        assert_eq!(blocks.filter(Option::is_none).count(), absent_count);
+        assert!(site.get_bucket().get_read_count() < 200);
+        content.put_files(&files).unwrap();
+        content.assert_served(&files);
+        content.sealer.flush().unwrap();
+        content.assert_sealed(&files);
+        assert!(!site.get_bucket().get_objects().contains_key(&key));
+    }
+}
+
+#[test]
 fn damaged_cache_is_fetched_again() {
     let files = generate_files(0..2);
     let (site, content) = seal_files(&files);

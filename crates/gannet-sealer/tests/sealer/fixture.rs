@@ -102,7 +102,7 @@ impl Content {
         let options = BlockStoreOptions {
             volumes: volumes.to_vec(),
             is_exclusive: true,
-            allows_live_backup: true,
+            is_spool: true,
             ..BlockStoreOptions::default()
         };
         let store = BlockStore::open(directory, options)?;

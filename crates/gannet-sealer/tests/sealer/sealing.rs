@@ -109,6 +109,18 @@ fn purge_rewrites_only_the_packs_of_the_file_and_leaves_no_copy() {
 }
 
 #[test]
+fn sealing_frees_the_pages_that_erased_blocks_shared_in_the_spool() {
+    let site = Site::new(true);
+    let (content, files) = (site.open(), generate_files(0..2));
+    content.put_files(&files).unwrap();
+    content.purge_files(&files[..1], &files[1..]).unwrap();
+    assert!(!files[0].is_in_any(&site.read_everything()));
+    content.sealer.flush().unwrap();
+    let files = read_files(&site.get_path("data/packs"));
+    assert!(files.iter().all(|bytes| bytes.len() < 100));
+}
+
+#[test]
 fn purge_keeps_the_sealed_blocks_that_a_long_delta_shares() {
     for_both_locations(|site| {
         let (content, base) = (site.open(), File::generate(1, 4, 5000));

@@ -45,6 +45,12 @@ impl BlockStore {
     /// The next call of any process continues.
     /// A pack that fails is skipped, and its error is returned after the others are done.
     pub fn compact_packs(&self, should_continue: StepCallback) -> Result<bool, StoreError> {
+        let released = self.free_released_records();
+        let is_complete = self.compact_sparse_packs(should_continue)?;
+        released.map(|()| is_complete)
+    }
+
+    fn compact_sparse_packs(&self, should_continue: StepCallback) -> Result<bool, StoreError> {
         self.recover_dropped_records()?;
         if self.adopt_copies_in_all_packs(should_continue)? {
             return Ok(false);
@@ -205,19 +211,12 @@ impl BlockStore {
         let gap_bytes: u64 = gaps.iter().map(|gap| gap.end - gap.start).sum();
         let waste_bytes: u64 = gaps.iter().map(count_partial_page_bytes).sum();
         let should_rewrite = records.is_empty()
-            || (waste_bytes * 100 > gap_bytes * MAX_GAP_WASTE_PERCENT
+            || (!self.get_options().is_spool
+                && waste_bytes * 100 > gap_bytes * MAX_GAP_WASTE_PERCENT
                 && waste_bytes * 100
                     > (lease.indexed_length - gap_bytes) * MIN_REWRITE_GAIN_PERCENT);
-        let is_replaced = self.get_options().allows_live_backup && !records.is_empty();
-        let volume = self.get_volume(lease.pack.volume)?;
-        let check_space = || match is_replaced {
-            true => {
-                (self.measure_usable_bytes(&volume, lease.indexed_length - gap_bytes)).map(drop)
-            }
-            false => self.select_volume(MAX_MOVED_BYTES, &[]).map(drop),
-        };
         // On a full disk, the holes make the room for a rewrite.
-        if !should_rewrite || check_space().is_err() {
+        if !should_rewrite || self.select_volume(MAX_MOVED_BYTES, &[]).is_err() {
             let mut has_holes = true;
             for page in gaps.chunks(MAX_CHANGED_ROWS) {
                 for gap in page {
@@ -227,13 +226,9 @@ impl BlockStore {
                     return Ok(false);
                 }
             }
-            if has_holes && (!should_rewrite || (is_replaced && check_space().is_err())) {
+            if has_holes && !should_rewrite {
                 return self.commit_holes(&lease, &gaps).map(|()| true);
             }
-        }
-        if is_replaced {
-            check_space()?;
-            return self.replace_pack(&volume, lease, &records, should_continue);
         }
         let mut remaining = &records[..];
         while !remaining.is_empty() {
@@ -308,7 +303,7 @@ impl BlockStore {
 
 /// Returns the bytes of leading `records` of `source` as they belong at offset `start` of another pack,
 /// and adds their records at that location to `moves`.
-pub(super) fn copy_records(
+fn copy_records(
     store: &BlockStore,
     source: &PackLease,
     records: &[(RepositoryId, BlockRecord)],
@@ -338,7 +333,7 @@ pub(super) fn copy_records(
 }
 
 /// Points the index at the durable `moves` in `target`, for each block that is still in `source`.
-pub(super) fn commit_moves(
+fn commit_moves(
     connection: &Connection,
     source: &Pack,
     target: &Pack,

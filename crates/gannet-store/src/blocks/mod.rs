@@ -84,9 +84,9 @@ pub struct BlockStoreOptions {
     pub reserve_bytes: Option<u64>,
     /// Whether it opens on a full disk even if that locks out other processes, as a relay must.
     pub is_exclusive: bool,
-    /// Whether the packs may be copied while the store is open. Compaction then never moves a block to a
-    /// file of another name, leaves an empty file for a deleted pack, and needs free space for a whole pack to rewrite one.
-    pub allows_live_backup: bool,
+    /// Whether the packs are a relay's spool, which a backup may be copying. Erasing then only punches holes,
+    /// since sealing frees the rest, and leaves an empty file for a deleted pack.
+    pub is_spool: bool,
     /// Whether new blocks, roots, wants and acknowledgements enter the index without a flush of it.
     /// After power loss, the packs and the next sync restore them. It has no effect with `is_exclusive`.
     pub defers_index_flushes: bool,

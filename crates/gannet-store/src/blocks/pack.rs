@@ -362,7 +362,7 @@ impl BlockStore {
                 )? > 0,
             )
         })?;
-        if is_deleted && self.get_options().allows_live_backup {
+        if is_deleted && self.get_options().is_spool {
             // A backup keeps a file that has vanished, and a restore would index its erased blocks.
             let file = &lease.file.0;
             (file.set_len(0).and_then(|()| file.sync_all())).with_path("truncate", &lease.path)?;
@@ -394,11 +394,7 @@ pub(super) fn read_record(
     Ok(None)
 }
 
-pub(super) fn insert_pack(
-    connection: &Connection,
-    volume: &Volume,
-    name: &str,
-) -> Result<Pack, StoreError> {
+fn insert_pack(connection: &Connection, volume: &Volume, name: &str) -> Result<Pack, StoreError> {
     let mut statement = connection.prepare_cached(
         "INSERT INTO packs (volume, name) VALUES (?1, ?3) RETURNING number, volume, ?2, name",
     )?;

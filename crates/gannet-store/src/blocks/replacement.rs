@@ -1,25 +1,15 @@
-//! Rewrites a pack under its own name, so that a backup of a running relay finds each block in the file
-//! that held it when the backup began, whenever it opens that file.
+//! Finishes the rewrite of a pack that a relay of 0.4.0 had begun.
 //!
-//! The records are copied to `NAME.RANDOM.new`, one transaction points the index at that file, and the
-//! file is renamed to `NAME`. Until the index has that name too, a reader tries both.
+//! It copied the records to `NAME.RANDOM.new`, pointed the index at that file, and renamed the
+//! file to `NAME`. Until the index has that name too, a reader tries both.
 
-use std::{
-    fs,
-    io::{self, Write},
-    path::PathBuf,
-};
+use std::{fs, io, path::PathBuf};
 
 use gannet_platform::{LockMode, try_lock_file};
 
-use super::{
-    BlockStore,
-    compaction::{Records, commit_moves, copy_records},
-    pack::{Pack, PackLease, insert_pack},
-    volume::Volume,
-};
+use super::{BlockStore, pack::Pack, volume::Volume};
 use crate::{
-    StepCallback, StoreError,
+    StoreError,
     error::IoContext,
     filesystem::{self, LockedFile},
 };
@@ -27,62 +17,6 @@ use crate::{
 pub(super) const REPLACEMENT_SUFFIX: &str = ".new";
 
 impl BlockStore {
-    /// Replaces the file of `source` by one that has only `records`. Returns false if it was stopped.
-    pub(super) fn replace_pack(
-        &self,
-        volume: &Volume,
-        source: PackLease,
-        records: &Records,
-        should_continue: StepCallback,
-    ) -> Result<bool, StoreError> {
-        let suffix = format!(
-            "{:016x}{REPLACEMENT_SUFFIX}",
-            gannet_core::generate_random::<u64>()
-        );
-        let name = format!("{}.{suffix}", source.pack.name);
-        let path = volume.status.path.join(&name);
-        let file = LockedFile::acquire(&path).with_path("create", &path)?;
-        // Until it was locked, the file looked abandoned to `delete_abandoned_replacement`.
-        fs::metadata(&path).with_path("create", &path)?;
-        let write_records = || {
-            let (mut moves, mut length) = (Vec::new(), 0);
-            while moves.len() < records.len() {
-                let remaining = &records[moves.len()..];
-                let buffer = copy_records(self, &source, remaining, length, &mut moves)?;
-                (&file.0).write_all(&buffer).with_path("write", &path)?;
-                length += buffer.len() as u64;
-                if !should_continue() {
-                    return Ok(None);
-                }
-            }
-            (file.0.sync_all()).with_path("sync", &path)?;
-            filesystem::sync_parent(&path).with_path("sync the directory of", &path)?;
-            Ok(Some((moves, length)))
-        };
-        let (moves, length) = match write_records() {
-            Ok(Some(written)) => written,
-            result => {
-                drop((file, fs::remove_file(&path)));
-                return result.map(|_| false);
-            }
-        };
-        self.get_index().write(|connection| {
-            let target = insert_pack(connection, volume, &name)?;
-            commit_moves(connection, &source.pack, &target, &moves, length)?;
-            let delete = "DELETE FROM packs WHERE number = ?1 AND block_count = 0";
-            if connection.execute(delete, [source.pack.number])? == 0 {
-                return Err(StoreError::from_damage(format!(
-                    "the index counts more blocks in {} than it lists",
-                    source.path.display()
-                )));
-            }
-            let delete = "DELETE FROM sparse_packs WHERE pack = ?1";
-            Ok(connection.execute(delete, [source.pack.number])?)
-        })?;
-        drop((source, file));
-        self.finish_replacements(volume).map(|()| true)
-    }
-
     /// Gives each replacement on `volume` that the index names its final name.
     pub(super) fn finish_replacements(&self, volume: &Volume) -> Result<(), StoreError> {
         let packs: Vec<Pack> = self.get_index().read(|connection| {

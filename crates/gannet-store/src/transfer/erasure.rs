@@ -23,7 +23,7 @@ use crate::{
         compaction::{mark_number_sparse, mark_sparse},
         dropped::{erase_damaged_copies, remove_dropped},
         index,
-        sealed::{read_sealed_header, remove_sealed_block},
+        sealed::{read_sealed_header, release_spooled_block, remove_sealed_block},
     },
 };
 
@@ -90,7 +90,7 @@ impl BlockStore {
                 let new_roots = list_roots_after(connection, number, sequence)?;
                 if new_roots.is_empty() {
                     for block in page.iter().filter(|block| !kept.ids.contains(block)) {
-                        freed_bytes += erase_block(connection, (&repository, number), block)?;
+                        freed_bytes += erase_block(self, connection, (&repository, number), block)?;
                     }
                 }
                 Ok(Some(new_roots))
@@ -234,6 +234,7 @@ fn get_loss_sequence(connection: &Connection, repository: i64) -> Result<u64, St
 
 /// Removes `block` and any prefix of it from the index, and returns its length.
 pub(super) fn erase_block(
+    store: &BlockStore,
     connection: &Connection,
     (repository, number): (&RepositoryId, i64),
     block: &BlockId,
@@ -244,6 +245,11 @@ pub(super) fn erase_block(
         mark_number_sparse(connection, pack_number)?;
     }
     let sealed_bytes = remove_sealed_block(connection, number, block)?;
+    if store.get_options().is_spool {
+        // Compaction would read the whole index of the spool, which is all content until that has moved.
+        let spooled_bytes = release_spooled_block(connection, (repository, number), block)?;
+        return Ok(sealed_bytes + spooled_bytes.unwrap_or(0));
+    }
     let Some(location) = index::remove_block(connection, repository, block)? else {
         return Ok(sealed_bytes);
     };

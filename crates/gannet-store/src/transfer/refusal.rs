@@ -43,7 +43,7 @@ impl BlockStore {
             }
             self.write_repository(repository, |connection, number| {
                 for block in &blocks {
-                    erase_block(connection, (repository, number), block)?;
+                    erase_block(self, connection, (repository, number), block)?;
                 }
                 mark_damaged(connection, number)
             })?;

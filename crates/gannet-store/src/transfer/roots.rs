@@ -3,7 +3,7 @@
 use gannet_core::{
     BlockId, RepositoryId,
     block::{MAX_TREE_BYTES, VerifiedBlock},
-    transfer::{RELEASED_TREE_BYTES, Root, RootCursor, RootPrefix, RootState, measure_tree},
+    transfer::{RELEASED_TREE_BYTES, Root, RootCursor, RootPrefix, RootState, measure_headers},
 };
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
@@ -156,19 +156,10 @@ impl BlockStore {
         repository: &RepositoryId,
         root: BlockId,
     ) -> Result<Option<Root>, StoreError> {
-        let mut omitted_bytes = 0;
-        let read_header = |id: &BlockId| {
-            let header = self.read_header(repository, id)?;
-            omitted_bytes += header.as_ref().map_or(0, |(_, bytes)| *bytes);
-            Ok::<_, StoreError>(header.map(|(block, _)| block))
-        };
-        let contains_all =
-            |ids: &[BlockId]| Ok(!self.has_blocks(repository, ids)?.contains(&false));
-        Ok(
-            measure_tree(root, read_header, contains_all)?.map(|root| Root {
-                tree_bytes: root.tree_bytes + omitted_bytes,
-                ..root
-            }),
+        measure_headers(
+            root,
+            |id| self.read_header(repository, id),
+            |ids| Ok(!self.has_blocks(repository, ids)?.contains(&false)),
         )
     }
 

@@ -12,7 +12,7 @@ use gannet_core::{
     transfer::{
         BlockFetch, BlockRead, BlockStorage, BlockStorageError, PartialBlock, Quota,
         RELEASED_TREE_BYTES, RemoteRecord, Root, RootCursor, RootPrefix, RootState, StoreRevision,
-        Usage, Want, compute_loss_tag, measure_stored_tree, read_verified,
+        Usage, Want, compute_loss_tag, measure_stored_tree,
     },
 };
 
@@ -329,15 +329,16 @@ pub(super) fn classify_offers(
     {
         if class == Some(TransferClass::Document)
             && bytes > MAX_DOCUMENT_BYTES
-            && let Some(block) = read_verified(storage, &repository, &id)?
+            && let Some((block, omitted_bytes)) = storage.read_header(&repository, &id)?
         {
-            class = class.map(|class| get_stated_class(class, block.count_own_bytes()));
+            class =
+                class.map(|class| get_stated_class(class, block.count_own_bytes() + omitted_bytes));
         }
         if class == Some(TransferClass::Preview)
             && !(offers_previews
                 && storage.contains_previews(&repository, &[id])? == [false]
-                && read_verified(storage, &repository, &id)?
-                    .is_some_and(|block| block.has_preview()))
+                && (storage.read_header(&repository, &id)?)
+                    .is_some_and(|(block, _)| block.has_preview()))
         {
             class = Some(TransferClass::Media);
         }
@@ -467,7 +468,7 @@ pub(super) fn inspect_blocks(
         while let Some(&base) = children.first().filter(|base| base.is_delta())
             && children.len() < MAX_MANIFEST_CHILDREN
             && !is_complete(&base)?
-            && let Some(block) = read_verified(storage, repository, &base.id)?
+            && let Some((block, _)) = storage.read_header(repository, &base.id)?
         {
             children.splice(..1, block.list_links(base.level));
         }
@@ -485,8 +486,8 @@ pub(super) fn inspect_blocks(
                 }
                 false => Inspection::Missing(partials.remove(&link.id)),
                 true if link.is_leaf() || is_complete(link)? => Inspection::Held(Vec::new()),
-                true => match read_verified(storage, repository, &link.id)? {
-                    Some(block) => Inspection::Held(descend_chain(block, *link)?),
+                true => match storage.read_header(repository, &link.id)? {
+                    Some((block, _)) => Inspection::Held(descend_chain(block, *link)?),
                     None => Inspection::Missing(None),
                 },
             })

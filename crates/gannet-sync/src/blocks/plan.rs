@@ -9,7 +9,7 @@ use gannet_core::{
     BlockId, BranchIndex, RepositoryId, TransferClass,
     block::{MAX_TREE_BYTES, VerifiedBlock},
     codec::Writer,
-    transfer::{BlockStorage, BlockStorageError, RootState, StoreRevision, read_verified},
+    transfer::{BlockRead, BlockStorage, BlockStorageError, RootState, StoreRevision},
 };
 
 use super::{
@@ -20,6 +20,8 @@ use super::{
 /// The most blocks, and about the most bytes, that one plan or chain listing reads.
 const MAX_READ_COUNT: usize = 8192;
 const MAX_READ_BYTES: usize = 4 << 20;
+/// The most blocks that one plan finds in remote storage. It leaves those to requests, which are fetched together.
+const MAX_PENDING_READ_COUNT: usize = 8;
 /// The most links of a chain. Each has a lower level than the one before, and a level is one byte.
 const MAX_CHAIN_LENGTH: usize = u8::MAX as usize;
 /// A shorter run of new deltas costs less to send than to test for being superseded by a skip delta.
@@ -210,13 +212,21 @@ impl<'a> BoundedReader<'a> {
         }
     }
 
-    /// Returns `None` if the block is absent or a bound is reached.
+    /// Returns `None` if the block is absent or in remote storage, or a bound is reached.
     fn read_block(&mut self, id: BlockId) -> Result<Option<VerifiedBlock>, BlockStorageError> {
         if !self.blocks.contains_key(&id)
             && self.blocks.len() < MAX_READ_COUNT
             && self.read_bytes < MAX_READ_BYTES
         {
-            let block = read_verified(self.storage, &self.repository, &id)?;
+            let block = match self.storage.try_read_block(&self.repository, &id, &[])? {
+                BlockRead::Ready(bytes) => {
+                    bytes.and_then(|bytes| VerifiedBlock::verify(&id, bytes).ok())
+                }
+                BlockRead::Pending(_) => {
+                    self.read_bytes += MAX_READ_BYTES / MAX_PENDING_READ_COUNT;
+                    None
+                }
+            };
             self.read_bytes += block.as_ref().map_or(0, |block| block.as_bytes().len());
             self.blocks.insert(id, block);
         }

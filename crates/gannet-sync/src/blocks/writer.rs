@@ -7,7 +7,7 @@ use gannet_core::{
     block::{MAX_TREE_BYTES, VerifiedBlock},
     transfer::{
         BlockStorageError, PartialBlock, Quota, Root, RootState, StoreRevision, TransferBatch,
-        TransferUpdate, measure_tree, read_verified,
+        TransferUpdate, measure_headers,
     },
 };
 
@@ -339,9 +339,9 @@ fn measure_finished_root(
     root: &FinishedRoot,
 ) -> Result<Option<Root>, BlockStorageError> {
     let (storage, repository) = (context.storage, root.repository);
-    let read_block = |id: &BlockId| match unwritten.get(&(repository, *id)) {
-        Some(&block) => Ok(Some(block.clone())),
-        None => read_verified(storage, &repository, id),
+    let read_header = |id: &BlockId| match unwritten.get(&(repository, *id)) {
+        Some(&block) => Ok(Some((block.clone(), 0))),
+        None => storage.read_header(&repository, id),
     };
     let contains_all = |ids: &[BlockId]| {
         let stored_ids = Vec::from_iter(
@@ -353,7 +353,7 @@ fn measure_finished_root(
             .contains_blocks(&repository, &stored_ids)?
             .contains(&false))
     };
-    let Some(top) = read_block(&root.id)? else {
+    let Some((top, omitted_bytes)) = read_header(&root.id)? else {
         return Ok(None);
     };
     let mut visited = vec![(repository, root.id)];
@@ -369,7 +369,8 @@ fn measure_finished_root(
             let link_bytes: u64 = links.iter().map(|link| link.tree_bytes).sum();
             contains_all(&Vec::from_iter(links.iter().map(|link| link.id)))?.then_some(Root {
                 id: root.id,
-                tree_bytes: (top.as_bytes().len() as u64 + link_bytes).min(MAX_TREE_BYTES),
+                tree_bytes: (top.as_bytes().len() as u64 + omitted_bytes + link_bytes)
+                    .min(MAX_TREE_BYTES),
                 block_count: 1 + links.len() as u64,
             })
         }
@@ -377,11 +378,11 @@ fn measure_finished_root(
             let mut next_base = top.get_base();
             let read_and_record = |id: &BlockId| {
                 if *id == root.id {
-                    return Ok(Some(top.clone()));
+                    return Ok(Some((top.clone(), omitted_bytes)));
                 }
-                let block = read_block(id)?;
+                let block = read_header(id)?;
                 // The walk does not descend into a base whose level differs from its link's.
-                if let (Some(base), Some(block)) = (next_base, &block)
+                if let (Some(base), Some((block, _))) = (next_base, &block)
                     && base.id == *id
                     && !block.list_links(base.level).is_empty()
                 {
@@ -390,7 +391,7 @@ fn measure_finished_root(
                 }
                 Ok(block)
             };
-            measure_tree(root.id, read_and_record, contains_all)?
+            measure_headers(root.id, read_and_record, contains_all)?
         }
     };
     checked.extend(

@@ -1,8 +1,8 @@
 # Bug: store2-1
-# Requires: rsync
+# Requires: rsync GANNET_0_4_0
 """RE/HI-4: a volume that is restored from a backup older than a pack's rewrite loses its intact blocks at the next start.
 
-The relay starts once without --repair, and then with it. --control takes the backup after the purge.
+Only 0.4.0 rewrites a pack under its name. The upgraded relay starts once without --repair, and then with it. --control takes the backup after the purge.
 """
 
 import os
@@ -11,7 +11,7 @@ from harness import *
 
 root = set_up()
 volume, backup = root / "volume", root / "backup"
-relay = Relay(root, "relay", "--volume", volume, "--release-grace", "8s")
+relay = Relay(root, "relay", "--volume", volume, "--release-grace", "8s", binary=os.environ["GANNET_0_4_0"])
 recovery = Device(root, "recovery")
 url, (admin,) = create_team(root, relay.url, ["admin"], "--recovery-key", recovery.key)
 reader = add_member(root, admin, "reader")
@@ -39,6 +39,7 @@ if IS_CONTROL:
     back_up_directory(volume, backup)
 relay.stop()
 restore_directory(backup, volume)
+relay.binary = BINARY
 relay.start()
 wait_until(lambda: measure_pack_bytes() < 100_000, 15)
 relay.stop()

@@ -36,7 +36,7 @@ impl BlockStore {
 
     /// Returns a block with the same children as `id`, if that is held, and the number of bytes that it
     /// lacks. It is `id` itself, unless that is sealed.
-    pub(crate) fn read_header(
+    pub fn read_header(
         &self,
         repository: &RepositoryId,
         id: &BlockId,

@@ -17,6 +17,7 @@ pub(crate) use manifests::read_sealed_header;
 pub(crate) use moves::remove_sealed_block;
 pub use moves::{PackOrigin, SealedEntry};
 use rusqlite::{Connection, OptionalExtension, Params, Row};
+pub(crate) use spool::release_spooled_block;
 pub use spool::{SpoolPlan, SpooledRepository};
 
 use super::{BlockStore, index};
@@ -24,7 +25,7 @@ use crate::StoreError;
 
 /// Adds the tables of sealed packs. A pack has its row before a catalog lists it, and until it is deleted.
 /// A lost block was unreadable, and does not count as held. `released_records` has the records of the
-/// spool that are sealed, until their space is freed.
+/// spool that are sealed or erased, until their space is freed.
 pub(super) const SEALED_UPGRADE: &str = "
     CREATE TABLE sealed_packs (
         number INTEGER PRIMARY KEY AUTOINCREMENT, repository INTEGER NOT NULL, volume INTEGER NOT NULL,

@@ -240,6 +240,14 @@ impl BlockStore {
         })
     }
 
+    /// Makes `pack` count as having garbage, so that it is written again.
+    pub fn request_rewrite(&self, pack: &SealedPack) -> Result<(), StoreError> {
+        self.get_index().write(|connection| {
+            let update = "UPDATE sealed_packs SET entry_count = entry_count + 1 WHERE number = ?1 AND entry_count > 0";
+            Ok(_ = connection.execute(update, [pack.number])?)
+        })
+    }
+
     /// Fails unless it is durable that `packs` have no blocks, which must precede their deletion. A failed commit
     /// that gave them blocks can still take effect at the next start, until a later one has overwritten it.
     pub fn confirm_empty_packs(&self, packs: &[SealedPack]) -> Result<(), StoreError> {
@@ -387,7 +395,7 @@ fn insert_entries(
         let copies = list_copies(connection, number, &entry.id)?;
         let is_needed = match origin {
             PackOrigin::Written => {
-                release_spooled_block(connection, (repository, number), &entry.id)?
+                release_spooled_block(connection, (repository, number), &entry.id)?.is_some()
                     || !copies.is_empty()
             }
             PackOrigin::Loaded => !copies.iter().any(StoredCopy::is_held),

@@ -168,7 +168,7 @@ impl BlockStore {
         })
     }
 
-    /// Frees the space of the spool's records that are sealed. A pack that fails is skipped, and its error
+    /// Frees the space of the spool's records that are sealed or erased. A pack that fails is skipped, and its error
     /// is returned after the others are done.
     pub fn free_released_records(&self) -> Result<(), StoreError> {
         let _exclusive = self.0.release_lock.lock();
@@ -278,19 +278,19 @@ impl BlockStore {
     }
 }
 
-/// Removes `block` from the spool's index, and returns whether it was there.
+/// Removes `block` from the spool's index, and returns its length if it was there.
 /// [`BlockStore::free_released_records`] then frees its space.
-pub(super) fn release_spooled_block(
+pub(crate) fn release_spooled_block(
     connection: &Connection,
     (repository, number): (&RepositoryId, i64),
     block: &BlockId,
-) -> Result<bool, StoreError> {
+) -> Result<Option<u64>, StoreError> {
     let Some(location) = index::remove_block(connection, repository, block)? else {
-        return Ok(false);
+        return Ok(None);
     };
     let BlockRecord { offset, length, .. } = location.record;
     connection
         .prepare_cached("REPLACE INTO released_records VALUES (?1, ?2, ?3, ?4, ?5)")?
         .execute((location.pack.number, offset, number, &block.0, length))?;
-    Ok(true)
+    Ok(Some(length))
 }

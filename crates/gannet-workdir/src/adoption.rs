@@ -21,7 +21,7 @@ use super::{
     filesystem::{Directory, DirectoryCache, FileStat, Node},
     ignore::{IgnoreRules, MissingPathMatcher, is_unsynced_path},
     record::Record,
-    scan::{Candidate, Scan},
+    scanner::{Candidate, Scan, Scanner},
     state::{StateUpdate, Variable},
 };
 use crate::{FileManager, ManageFiles, Result, WorkdirError};
@@ -257,7 +257,7 @@ impl Locked<'_> {
         let workdir = self.workdir;
         let mut candidates = match workdir.repository.get_state()?.get_position() {
             0 => return Ok(()),
-            _ => workdir.scan(&Scope::all(), &Default::default())?.candidates,
+            _ => Scanner::new(workdir).scan(&Scope::all())?.candidates,
         };
         candidates.retain(|candidate| candidate.record.is_none());
         if candidates.is_empty() {

@@ -2,7 +2,9 @@
 
 mod kept_updates;
 mod missing_files;
+mod preparation;
 mod rewrites;
+mod transaction;
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
@@ -12,33 +14,27 @@ use std::{
 
 use gannet_content::{Digest, MAX_PARALLEL_FILE_BYTES, get_thread_pool};
 use gannet_core::OperationId;
-use gannet_local::TreeCursor;
-use gannet_model::{
-    Content, ContentRef, Edit, FileSet, MAX_INLINE_BYTES, TreePath, keys::SecretBytes,
-};
+use gannet_model::{Content, ContentRef, Edit, FileSet, MAX_INLINE_BYTES, TreePath};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use self::kept_updates::KeptUpdates;
-use super::{
-    Locked, Notice, ProgressCallback, ProgressCounter, Workdir, WorkdirError,
-    commit_recovery::{WrittenFile, encode_journal},
-    durability::SyncFailures,
+use self::{kept_updates::KeptUpdates, preparation::LostBasePlan};
+use crate::{
+    Locked, Notice, ProgressCallback, ProgressCounter, Result, Scope, SkipReason, SkippedPath,
+    Workdir, WorkdirError,
+    commit_recovery::WrittenFile,
+    database::list_committing_databases,
     examine::{Alternatives, ExaminationResult, Examiner},
     file_sets::{reconcile_results, sort_keeping_sets},
     filesystem::DirectoryCache,
     ignore::is_ignore_file,
-    reach_fault_point,
     record::Record,
     renames::RenameSources,
     saves::StaleBase,
-    scan::Candidate,
-    scope::Scope,
-    state::{StateUpdate, Variable},
-    versions::{LiveVersions, LostBases},
-    walk::{SkipReason, SkippedPath},
+    scanner::{Candidate, Scan},
+    state::StateUpdate,
+    versions::LiveVersions,
 };
-use crate::Result;
 
 /// The memory for edits and inline content, above which a commit becomes several transactions.
 const MAX_BATCH_MEMORY_BYTES: u64 = 32 << 20;
@@ -48,8 +44,6 @@ const EDIT_OVERHEAD_BYTES: u64 = 1024;
 const MAX_BATCH_CONTENT_BYTES: u64 = 4 << 30;
 /// A commit of this many files also updates the tree index, which would otherwise delay the next command.
 const MIN_INDEXED_COMMIT_FILES: usize = 1000;
-/// The most repeated scans of one commit, so that continuous deletions do not stall it.
-const MAX_DELETION_RESCANS: usize = 3;
 
 /// What a commit records, and how.
 #[derive(Clone, Copy, Default)]
@@ -153,10 +147,12 @@ impl Workdir {
     /// that is being written is left for a later commit.
     pub fn commit(&self, options: &CommitOptions) -> Result<CommitReport> {
         let locked = self.lock()?;
-        let removes_links = options.scope.is_none_or(Scope::is_all);
-        let mut report =
-            locked.commit_with_policy(options, true, BTreeSet::new(), removes_links)?;
-        // Without them, a status only lists those files as uncommitted.
+        let extent = match options.scope.is_none_or(Scope::is_all) {
+            true => CommitExtent::WholeDirectory,
+            false => CommitExtent::EditsAndDeletions,
+        };
+        let mut report = locked.commit_with_policy(options, extent, BTreeSet::new())?;
+        // Without the stored paths, a status only lists the files with a secret as uncommitted.
         let _ = self.store_secret_paths(options.scope, &report.skipped);
         // After a failure the content is fetched instead.
         let _ = locked.store_adopted_content(&report.adopted_paths);
@@ -194,118 +190,23 @@ impl Locked<'_> {
         if !options.is_before_sync {
             options.lost_base_policy = LostBasePolicy::CommitAll;
         }
-        self.commit_with_policy(&options, includes_deletions, forced_paths, false)
+        let extent = match includes_deletions {
+            true => CommitExtent::EditsAndDeletions,
+            false => CommitExtent::Edits,
+        };
+        self.commit_with_policy(&options, extent, forced_paths)
     }
 
-    /// Returns whether the unedited files with a lost version get a new one.
-    fn should_commit_lost_bases(&self, options: &CommitOptions) -> Result<bool> {
-        let (state, repository) = (&self.workdir.state, &self.workdir.repository);
-        Ok(match options.lost_base_policy {
-            LostBasePolicy::Defer => false,
-            LostBasePolicy::CommitAll => true,
-            // A bundle may still bring the versions, and is followed by a checkout.
-            LostBasePolicy::CommitEdited => {
-                (repository.list_known_remotes(&*repository.get_state()?)?).is_empty()
-                    && (!options.is_before_sync
-                        || state.get_variable(Variable::HasLostBases)?.is_some())
-            }
-        })
-    }
-
-    /// With `removes_links`, it also calls [`Self::remove_unneeded_links`].
     fn commit_with_policy(
         &self,
         options: &CommitOptions,
-        includes_deletions: bool,
-        mut forced_paths: BTreeSet<TreePath>,
-        removes_links: bool,
+        extent: CommitExtent,
+        forced_paths: BTreeSet<TreePath>,
     ) -> Result<CommitReport> {
         let workdir = self.workdir;
-        let LostBases {
-            paths: lost_bases,
-            purged_paths,
-        } = workdir.classify_lost_bases(u64::MAX)?;
-        let mut waiting_paths = &lost_bases - &purged_paths;
-        if !waiting_paths.is_empty() && self.should_commit_lost_bases(options)? {
-            forced_paths.append(&mut waiting_paths);
-        }
-        let (forced_paths, awaited_bases) = (&forced_paths, &waiting_paths - &forced_paths);
-        workdir.migrate_retained_rules()?;
-        let pending_ignore_files = workdir.list_pending_ignore_files()?;
-        let unprotected_directories = workdir.store_received_rules(&pending_ignore_files)?;
-        let run_scan = || {
-            workdir.scan_accepting(
-                options.scope.unwrap_or(&Scope::all()),
-                forced_paths,
-                options.accepted_mount,
-            )
-        };
-        let (mut scan, mut missing_count, mut rescan_count) = (run_scan()?, 0, 0);
-        while let Some(delay) = options.deletion_rescan_delay
-            && scan.missing.len() > missing_count
-            && rescan_count < MAX_DELETION_RESCANS
-        {
-            std::thread::sleep(delay);
-            reach_fault_point()?;
-            (missing_count, rescan_count) = (scan.missing.len(), rescan_count + 1);
-            scan = run_scan()?;
-        }
-        if removes_links {
-            self.remove_unneeded_links(&mut scan)?;
-        }
-        scan.skip_new_files(unprotected_directories);
-        if options.scope.is_none_or(Scope::is_all) {
-            workdir.remove_unused_rules(&scan.unused_rule_directories, &pending_ignore_files);
-        }
-        if !includes_deletions {
-            scan.missing.clear();
-        }
-        if let Some(mount_points) = &scan.mount_points {
-            workdir.write_mount_points(mount_points)?;
-        }
-        // Without them, a later rename of those directories only has less evidence.
-        let _ = workdir.store_directory_ids(std::mem::take(&mut scan.directory_ids));
-        // These were unedited when the lock was taken.
-        let suspended = workdir.read_suspended_paths()?;
-        let unedited = (scan.candidates).extract_if(.., |candidate| {
-            candidate.record.is_none() && suspended.contains(&candidate.path)
-        });
-        scan.skipped.extend(unedited.map(|candidate| SkippedPath {
-            path: candidate.path.to_string(),
-            reason: SkipReason::NotDurable("the fsync failed again".into()),
-        }));
-        self.add_set_parts(&mut scan)?;
-        if options.is_before_sync {
-            self.defer_possible_views(&mut scan)?;
-        }
-        if options.lost_base_policy == LostBasePolicy::Defer && !lost_bases.is_empty() {
-            // A version that precedes its base in the history has no common ancestor with a concurrent one.
-            let sets: HashSet<_> = lost_bases.iter().filter_map(|p| FileSet::find(p)).collect();
-            let is_deferred = |path: &TreePath| {
-                lost_bases.contains(path)
-                    || FileSet::find(path).is_some_and(|set| sets.contains(&set))
-            };
-            let deferred = Vec::from_iter(
-                (scan.candidates).extract_if(.., |candidate| is_deferred(&candidate.path)),
-            );
-            // A deletion needs no ancestor, and the checkout would undo a deferred one.
-            let sets: HashSet<_> = (deferred.iter())
-                .filter_map(|candidate| FileSet::find(&candidate.path))
-                .collect();
-            (scan.missing)
-                .retain(|(path, _)| FileSet::find(path).is_none_or(|set| !sets.contains(&set)));
-        }
-        if !options.is_before_sync {
-            let changed = scan.candidates.iter().map(|candidate| &candidate.path);
-            for path in changed.chain(scan.missing.iter().map(|(path, _)| path)) {
-                waiting_paths.remove(path);
-            }
-            waiting_paths.retain(|path| options.scope.is_none_or(|scope| scope.contains(path)));
-            (scan.skipped).extend(waiting_paths.iter().map(|path| SkippedPath {
-                path: path.to_string(),
-                reason: SkipReason::LostVersion,
-            }));
-        }
+        let lost_bases = self.plan_lost_bases(options, forced_paths)?;
+        let mut scan = self.scan_for_commit(options, extent, &lost_bases.forced_paths)?;
+        self.defer_files(options, &lost_bases, &mut scan)?;
         let report = CommitReport {
             skipped: std::mem::take(&mut scan.skipped),
             ..CommitReport::default()
@@ -319,80 +220,14 @@ impl Locked<'_> {
             |candidate| &candidate.path,
             |candidate| candidate.stat.size > MAX_PARALLEL_FILE_BYTES,
         );
-        let sizes = scan.candidates.iter().map(|candidate| candidate.stat.size);
-        let unmatched_deletions = count_digests(&scan.missing);
-        let mut committer = Committer {
-            examiner: Examiner {
-                workdir,
-                clock_ns: self.read_clock_ns()?,
-                progress: ProgressCounter::new(options.progress.unwrap_or(&|_| {}), sizes),
-                includes_late_timestamps: options.includes_late_timestamps,
-                writer: Mutex::new(None),
-                importer: OnceLock::new(),
-                missing_files: (scan.missing.iter())
-                    .map(|(_, record)| (*record.content.get_digest(), record.stat.mtime_ns))
-                    .collect(),
-                rename_sources: RenameSources::new(
-                    &workdir.root_path,
-                    &scan.missing,
-                    &scan.candidates,
-                ),
-                removed_files: Default::default(),
-                inline_bytes: Default::default(),
-            },
-            options,
-            lost_bases: &lost_bases,
-            awaited_bases,
-            forced_paths,
-            versions: LiveVersions::new(workdir.get_tree()?)?,
-            outdated_position: workdir.find_outdated_position()?,
-            unmatched_deletions,
-            missing_executables: (scan.missing.iter())
-                .filter(|(_, record)| record.executable)
-                .map(|(_, record)| *record.content.get_digest())
-                .collect(),
-            unread_deletions: workdir.find_unread_deletions(&scan),
-            batch: Batch::default(),
-            report,
-        };
-        (committer.report.committing_databases).extend(super::database::list_committing_databases(
-            workdir,
-            &scan.candidates,
-        ));
-        let mut remaining = scan.candidates.as_slice();
-        while !remaining.is_empty() {
-            committer.write_batch()?;
-            let batch;
-            (batch, remaining) = remaining.split_at(measure_batch(remaining));
-            committer.add_candidates(batch)?;
-        }
-        committer.add_deletions(scan.missing)?;
-        if includes_deletions && committer.report.held_deletion_count == 0 {
-            let (tree, batch) = (&committer.versions.tree, &mut committer.batch);
-            let edits = workdir.derive_marker_edits(
-                tree,
-                scan.directories,
-                &batch.edits,
-                &mut batch.update,
-            )?;
-            batch.edits.extend(edits);
-        }
-        committer.write_batch()?;
-        let batch = &mut committer.batch;
-        batch.edits = workdir.record_omitted_files(scan.omitted, &mut batch.update)?;
-        committer.write_batch()?;
-        let Committer {
-            report,
-            versions,
-            examiner,
-            ..
-        } = committer;
-        let start_ns = examiner.clock_ns;
-        drop((versions, examiner, scan.candidates));
+        let committer = Committer::new(self, options, &lost_bases, &scan, report)?;
+        let start_ns = committer.examiner.clock_ns;
+        let report = committer.commit_scan(scan, extent)?;
         if report.deleted_count > 0 {
-            // The commit is saved, and without this its deletions count from its start.
+            // On a busy disk a commit can outlast the window in which deletions count together.
+            // It is saved, and without this its deletions count from its start.
             let _ = (self.read_clock_ns())
-                .and_then(|end_ns| workdir.extend_deletion_window(start_ns, end_ns));
+                .map(|end_ns| workdir.state.update_deletion_times(start_ns, end_ns));
         }
         if report.written_count + report.deleted_count >= MIN_INDEXED_COMMIT_FILES {
             // The commit is saved, and the next command repeats whatever fails here.
@@ -402,13 +237,20 @@ impl Locked<'_> {
     }
 }
 
+/// What a commit does beside recording the changed files.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CommitExtent {
+    /// Nothing. Missing files and directories stay uncommitted.
+    Edits,
+    EditsAndDeletions,
+    /// It records deletions, and calls [`Locked::remove_unneeded_links`].
+    WholeDirectory,
+}
+
 struct Committer<'a> {
     examiner: Examiner<'a>,
     options: &'a CommitOptions<'a>,
-    lost_bases: &'a BTreeSet<TreePath>,
-    /// Those whose lost version a later sync may fetch.
-    awaited_bases: BTreeSet<TreePath>,
-    forced_paths: &'a BTreeSet<TreePath>,
+    lost_bases: &'a LostBasePlan,
     /// The tree as it was before the commit.
     versions: LiveVersions,
     /// The position in the history up to which the records know this device's commits, unless that is the end.
@@ -433,7 +275,80 @@ struct Batch {
     notices: Vec<Notice>,
 }
 
-impl Committer<'_> {
+impl<'a> Committer<'a> {
+    fn new(
+        locked: &'a Locked,
+        options: &'a CommitOptions<'a>,
+        lost_bases: &'a LostBasePlan,
+        scan: &Scan,
+        report: CommitReport,
+    ) -> Result<Self> {
+        let (workdir, missing_records) = (
+            locked.workdir,
+            scan.missing.iter().map(|(_, record)| record),
+        );
+        let sizes = scan.candidates.iter().map(|candidate| candidate.stat.size);
+        Ok(Self {
+            examiner: Examiner {
+                workdir,
+                clock_ns: locked.read_clock_ns()?,
+                progress: ProgressCounter::new(options.progress.unwrap_or(&|_| {}), sizes),
+                includes_late_timestamps: options.includes_late_timestamps,
+                writer: Mutex::new(None),
+                importer: OnceLock::new(),
+                missing_files: (missing_records.clone())
+                    .map(|record| (*record.content.get_digest(), record.stat.mtime_ns))
+                    .collect(),
+                rename_sources: RenameSources::new(
+                    &workdir.root_path,
+                    &scan.missing,
+                    &scan.candidates,
+                ),
+                removed_files: Default::default(),
+                inline_bytes: Default::default(),
+            },
+            options,
+            lost_bases,
+            versions: LiveVersions::new(workdir.get_tree()?)?,
+            outdated_position: workdir.find_outdated_position()?,
+            unmatched_deletions: count_digests(&scan.missing),
+            missing_executables: (missing_records.filter(|record| record.executable))
+                .map(|record| *record.content.get_digest())
+                .collect(),
+            unread_deletions: workdir.find_unread_deletions(scan),
+            batch: Batch::default(),
+            report,
+        })
+    }
+
+    /// Records the changes of `scan`, in as many transactions as their size needs.
+    fn commit_scan(mut self, scan: Scan, extent: CommitExtent) -> Result<CommitReport> {
+        let workdir = self.examiner.workdir;
+        self.report.committing_databases = list_committing_databases(workdir, &scan.candidates);
+        let mut remaining = scan.candidates.as_slice();
+        while !remaining.is_empty() {
+            self.write_batch()?;
+            let batch;
+            (batch, remaining) = remaining.split_at(measure_batch(remaining));
+            self.add_candidates(batch)?;
+        }
+        self.add_deletions(scan.missing)?;
+        if extent != CommitExtent::Edits && self.report.held_deletion_count == 0 {
+            let (tree, batch) = (&self.versions.tree, &mut self.batch);
+            let edits = workdir.derive_marker_edits(
+                tree,
+                scan.directories,
+                &batch.edits,
+                &mut batch.update,
+            )?;
+            batch.edits.extend(edits);
+        }
+        self.write_batch()?;
+        self.batch.edits = workdir.record_omitted_files(scan.omitted, &mut self.batch.update)?;
+        self.write_batch()?;
+        Ok(self.report)
+    }
+
     fn add_candidates(&mut self, candidates: &[Candidate]) -> Result<()> {
         let examiner = &self.examiner;
         let jobs = candidates
@@ -512,7 +427,7 @@ impl Committer<'_> {
         };
         Ok(Alternatives {
             adoptable,
-            needs_version: is_move_target || self.forced_paths.contains(&candidate.path),
+            needs_version: is_move_target || self.lost_bases.forced_paths.contains(&candidate.path),
         })
     }
 
@@ -531,7 +446,7 @@ impl Committer<'_> {
                 stale_base: Some(stale_base),
                 ..
             } if matches!(stale_base.as_ref(), StaleBase::Earlier { .. })
-                && self.awaited_bases.contains(&path) =>
+                && self.lost_bases.is_awaited(&path) =>
             {
                 self.report.skipped.push(SkippedPath {
                     path: path.to_string(),
@@ -598,163 +513,6 @@ impl Committer<'_> {
             ExaminationResult::Vanished => {}
         }
         Ok(())
-    }
-
-    fn write_batch(&mut self) -> Result<()> {
-        if !self.options.is_before_merge {
-            self.add_rewrites()?;
-        }
-        let Batch {
-            edits,
-            files,
-            mut update,
-            mut notices,
-        } = std::mem::take(&mut self.batch);
-        let workdir = self.examiner.workdir;
-        if edits.is_empty() && update.records.is_empty() {
-            return Ok(workdir.state.apply(&update)?);
-        }
-        // Whether the journal has all that `update` must not lose.
-        let mut is_recoverable = false;
-        if edits.is_empty() {
-            (self.report.skipped).extend(workdir.sync_recorded_files(&mut update)?);
-        } else {
-            self.report.written_count += files.len();
-            let marker_count = edits
-                .iter()
-                .filter(|edit| edit.path.is_directory_marker())
-                .count();
-            self.report.directory_count += marker_count;
-            self.report.deleted_count += edits.len() - files.len() - marker_count;
-            // The notice of a set names its main part. Without one, each file gets its own.
-            let main_sets: HashSet<_> = (files.iter())
-                .filter_map(|file| FileSet::find(&file.path).filter(|set| set.is_main(&file.path)))
-                .collect();
-            for WrittenFile {
-                path, stale_base, ..
-            } in &files
-            {
-                if let Some(stale_base) = stale_base
-                    && FileSet::find(path)
-                        .is_none_or(|set| set.is_main(path) || !main_sets.contains(&set))
-                {
-                    notices.push(stale_base.clone().into_notice(path));
-                }
-            }
-            let notices = workdir.encode_commit_notices(notices)?.map(SecretBytes);
-            let position = workdir.repository.get_state()?.get_position();
-            // It leaves out the files of `failures`, and returns those whose records it has suspended.
-            let write_journal = |failures: &SyncFailures| -> Result<Vec<TreePath>> {
-                // A deleted path has no file that a record could vouch for.
-                let written =
-                    (files.iter().map(|file| &file.path)).chain(update.list_present_paths());
-                let suspended =
-                    Vec::from_iter(written.filter(|path| failures.contains_key(*path)).cloned());
-                let mut journal_update = StateUpdate::default();
-                workdir.suspend_records(&mut journal_update, suspended.iter())?;
-                let journal_files = files
-                    .iter()
-                    .filter(|file| !failures.contains_key(&file.path));
-                journal_update.variables.extend([
-                    (
-                        Variable::CommitJournal,
-                        Some(encode_journal(&edits, journal_files, position)),
-                    ),
-                    (
-                        Variable::CommitNotices,
-                        notices.as_ref().map(|bytes| bytes.0.clone()),
-                    ),
-                ]);
-                let result = workdir.state.apply(&journal_update);
-                for (_, value) in journal_update.variables {
-                    drop(value.map(SecretBytes));
-                }
-                Ok(result.map(|()| suspended)?)
-            };
-            let mut suspended = write_journal(&SyncFailures::new())?;
-            let failures = self.sync_content(&edits, &files, &update)?;
-            if !failures.is_empty() {
-                suspended = write_journal(&failures)?;
-                workdir.state.sync()?;
-            }
-            is_recoverable =
-                failures.is_empty() && edits.len() == files.len() && update.pending.is_empty();
-            reach_fault_point()?;
-            let commit = self.examiner.use_writer(|writer| {
-                let message =
-                    crate::FileManager::escape_message(self.options.message.unwrap_or(""));
-                Ok(writer.commit(edits, message)?)
-            })?;
-            (self.report.skipped).extend(workdir.discard_cached_content(failures));
-            reach_fault_point()?;
-            self.report.operation_ids.extend(commit.operation_ids);
-            let mut bases = commit.bases;
-            for WrittenFile {
-                path,
-                content,
-                executable,
-                stat,
-                database,
-                earlier_bases,
-                ..
-            } in files
-            {
-                let base = bases
-                    .remove(&path)
-                    .expect("a commit returns the base of each file that it wrote");
-                update.records.push((
-                    path,
-                    Some(Record {
-                        base,
-                        content,
-                        executable,
-                        stat,
-                        database,
-                        earlier_bases,
-                    }),
-                ));
-            }
-            workdir.publish_commit_notices(&mut update)?;
-            workdir.suspend_records(&mut update, suspended.iter())?;
-            update.variables.push((Variable::CommitJournal, None));
-        }
-        update.cover_records(
-            &TreeCursor::from_history(workdir.repository.get_state()?.get_totals().cursor),
-            !self.lost_bases.is_empty(),
-        );
-        workdir.state.apply(&update)?;
-        if !is_recoverable {
-            workdir.state.sync()?;
-        }
-        Ok(())
-    }
-
-    /// Makes the journal and the blocks of `files` durable, and the working files that `edits` and `update` describe.
-    fn sync_content(
-        &self,
-        edits: &[Edit],
-        files: &[WrittenFile],
-        update: &StateUpdate,
-    ) -> Result<SyncFailures> {
-        let workdir = self.examiner.workdir;
-        let paths = edits.iter().map(|edit| &edit.path);
-        let paths = Vec::from_iter(paths.chain(update.list_present_paths()));
-        // A shared flush of the blocks serves this request too.
-        let request = workdir.request_flush(&paths, 1);
-        if let Some(importer) = self.examiner.importer.get() {
-            let roots: HashSet<_> = files
-                .iter()
-                .filter_map(|file| file.content.get_root())
-                .collect();
-            importer.flush_selected(|root| roots.contains(root))?;
-        }
-        let flush = request.wait();
-        let failures = workdir.sync_paths_with(&flush, &paths);
-        workdir.state.sync_with(&flush)?;
-        flush
-            .finish()
-            .map_err(workdir.describe_io("sync the files of"))?;
-        Ok(failures)
     }
 }
 

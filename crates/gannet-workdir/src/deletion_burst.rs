@@ -4,10 +4,10 @@
 use std::collections::HashSet;
 
 use gannet_model::TreePath;
-use serde::{Deserialize, Serialize};
 
 use super::{
-    CommitOptions, Workdir, filesystem::DirectoryCache, omitted::OmittedStatExt, state::Variable,
+    CommitOptions, Workdir, filesystem::DirectoryCache, omitted::OmittedStatExt,
+    state::DeletionBurst,
 };
 use crate::Result;
 
@@ -25,14 +25,6 @@ pub struct HeldDeletion {
     pub id: String,
     /// The files, in the order in which they were found missing.
     pub paths: Vec<TreePath>,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct DeletionBurst {
-    /// The deletions that needed no confirmation, each with its file system time.
-    committed: Vec<(i64, String)>,
-    /// It only grows until the user answers, so that the id of each prefix stays valid.
-    held: Vec<String>,
 }
 
 impl DeletionBurst {
@@ -79,10 +71,6 @@ impl DeletionBurst {
         Ok(HashSet::new())
     }
 
-    pub fn encode(&self) -> Vec<u8> {
-        serde_json::to_vec(self).expect("strings and numbers always serialize")
-    }
-
     /// Returns the number of `held` paths that `id` covers, if it lists each of them that is missing now.
     fn find_prefix_length(&self, workdir: &Workdir, id: &str) -> Result<Option<usize>> {
         let length = id
@@ -107,7 +95,7 @@ fn format_id<'a>(length: usize, listed: impl Iterator<Item = &'a str>) -> String
 impl Workdir {
     /// Returns the deletions that a commit has held back, if any of their files are still missing.
     pub fn get_held_deletion(&self) -> Result<Option<HeldDeletion>> {
-        let burst = self.read_deletion_burst()?;
+        let burst = self.state.read_deletion_burst()?;
         let paths = self.select_missing(&burst.held)?;
         Ok((!paths.is_empty()).then(|| HeldDeletion {
             id: format_id(burst.held.len(), paths.iter().map(TreePath::as_str)),
@@ -117,33 +105,12 @@ impl Workdir {
 
     /// Returns the files whose deletion was committed just before the one that is held, and so is undone with it.
     pub(super) fn list_burst_deletions(&self) -> Result<HashSet<TreePath>> {
-        let burst = self.read_deletion_burst()?;
+        let burst = self.state.read_deletion_burst()?;
         if burst.committed.is_empty() || self.select_missing(&burst.held)?.is_empty() {
             return Ok(HashSet::new());
         }
         let paths = burst.committed.into_iter();
         Ok(paths.flat_map(|(_, path)| TreePath::new(path)).collect())
-    }
-
-    /// Dates the deletions of the commit that began at `start_ns` to its `end_ns`. On a busy
-    /// disk it can take longer than [`DELETION_WINDOW_NS`].
-    pub(super) fn extend_deletion_window(&self, start_ns: i64, end_ns: i64) -> Result<()> {
-        let mut burst = self.read_deletion_burst()?;
-        let mut committed = (burst.committed.iter_mut())
-            .filter(|(time_ns, _)| *time_ns == start_ns)
-            .peekable();
-        if start_ns == end_ns || committed.peek().is_none() {
-            return Ok(());
-        }
-        committed.for_each(|(time_ns, _)| *time_ns = end_ns);
-        Ok((self.state).set_variable(Variable::RecentDeletions, Some(burst.encode()))?)
-    }
-
-    /// A value in the format of release 0.2.0, which names no files, counts as none.
-    pub(super) fn read_deletion_burst(&self) -> Result<DeletionBurst> {
-        let bytes = self.state.get_variable(Variable::RecentDeletions)?;
-        let burst = bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok());
-        Ok(burst.unwrap_or_default())
     }
 
     /// Returns those of `paths` that have a record and no file, and are not omitted under an ignore rule.

@@ -10,7 +10,6 @@ use gannet_platform::FlushRequest;
 
 use super::{
     Workdir,
-    change_times::has_separate_ctime,
     database::{Database, ReplacedDatabase},
     durability::issue_stat,
     error::CheckoutError,
@@ -19,6 +18,7 @@ use super::{
         Directory, DirectoryCache, FileStat, Node, is_absent, list_ancestors, split_path,
     },
     record::{Fingerprint, Record},
+    scanner::{Scanner, has_separate_ctime},
     spellings::Spellings,
     state::{DirectoryState, StateUpdate},
 };
@@ -69,10 +69,10 @@ impl<'a> Inspector<'a> {
             directories: DirectoryCache::new(&workdir.root),
             clock_ns,
             has_modes: workdir.has_modes(),
-            mount_paths: (workdir.read_mount_points()?.keys())
+            mount_paths: (workdir.state.list_mount_points()?.keys())
                 .map(TreePath::to_string)
                 .collect(),
-            detached_directories: workdir.list_detached_directories()?,
+            detached_directories: Scanner::new(workdir).list_detached_directories()?,
         })
     }
 

@@ -13,11 +13,10 @@ use super::{
     ChangeKind, Locked, Selection, Workdir,
     destination::Destinations,
     filesystem::list_ancestors,
-    ignore::{MissingPathMatcher, is_unsynced_path},
+    ignore::is_unsynced_path,
     reach_fault_point,
-    scope::Scope,
+    scanner::Scanner,
     state::{DirectoryState, StateUpdate},
-    walk::FoundDirectory,
 };
 use crate::Result;
 
@@ -37,41 +36,6 @@ impl DirectoryChanges {
 }
 
 impl Workdir {
-    /// Compares the directories `found` in `scope` with the rows. `is_known` rejects the skipped paths.
-    pub(super) fn scan_directories(
-        &self,
-        scope: &Scope,
-        found: &[FoundDirectory],
-        is_known: impl Fn(&str) -> bool,
-    ) -> Result<DirectoryChanges> {
-        let mut changes = DirectoryChanges::default();
-        for FoundDirectory {
-            path,
-            is_empty,
-            verdict,
-        } in found
-        {
-            if *is_empty
-                && !verdict.is_ignored()
-                && is_known(path)
-                && self.state.get_directory(path)?.is_none()
-            {
-                changes.added.push(path.clone());
-            }
-        }
-        let found: HashSet<_> = found.iter().map(|directory| &directory.path).collect();
-        let mut matcher = MissingPathMatcher::new(self);
-        for root in scope.list_roots() {
-            let marked = self.state.list_directories(root, DirectoryState::Present)?;
-            changes.removed.extend(marked.into_iter().filter(|path| {
-                !found.contains(path)
-                    && is_known(path)
-                    && matches!(matcher.is_ignored(path, true), Ok(false))
-            }));
-        }
-        Ok(changes)
-    }
-
     /// Returns the marker edits that record `changes` along with `file_edits`, and adds their rows to `update`.
     pub(super) fn derive_marker_edits(
         &self,
@@ -205,7 +169,7 @@ impl Locked<'_> {
         if removals.is_empty() && creations.is_empty() {
             return Ok(());
         }
-        let detached = workdir.list_detached_directories()?;
+        let detached = Scanner::new(workdir).list_detached_directories()?;
         let is_attached = |path: &TreePath| !detached.iter().any(|other| path.is_within(other));
         // The rows must outlast the changes, which a commit would otherwise record as the user's.
         state.sync()?;

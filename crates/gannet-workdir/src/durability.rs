@@ -9,7 +9,6 @@ use std::{
     io,
 };
 
-use gannet_core::codec::Writer;
 use gannet_model::{FileSet, TreePath};
 use gannet_platform::{FileUse, Flush, FlushRequest, SQLITE_SIDE_FILE_SUFFIXES, vfs::File};
 
@@ -19,9 +18,9 @@ use super::{
     filesystem::{DirectoryCache, FileStat, Node, is_absent, list_ancestors, split_path},
     omitted::OmittedStatExt,
     record::Record,
-    scan::Candidate,
+    scanner::Candidate,
+    skipped::{SkipReason, SkippedPath},
     state::{StateUpdate, Variable},
-    walk::{SkipReason, SkippedPath},
 };
 use crate::{Result, WorkdirError};
 
@@ -126,42 +125,14 @@ impl Workdir {
     /// fails, and returns those files.
     pub(super) fn sync_recorded_files(&self, update: &mut StateUpdate) -> Result<Vec<SkippedPath>> {
         let failures = self.sync_paths(&Vec::from_iter(update.list_present_paths()));
-        self.suspend_records(update, failures.keys())?;
+        update.suspend_records(failures.keys());
         Ok(self.discard_cached_content(failures))
-    }
-
-    /// Adds to `update` the removal of the records of `paths`, which [`Locked::resume_records`] undoes for
-    /// each file that proves intact. Any other is a concurrent version and no successor, or is checked out again.
-    pub(super) fn suspend_records<'a>(
-        &self,
-        update: &mut StateUpdate,
-        paths: impl ExactSizeIterator<Item = &'a TreePath>,
-    ) -> Result<()> {
-        if paths.len() > 0 {
-            let mut suspended = self.read_suspended_paths()?;
-            for path in paths {
-                update.records.push((path.clone(), None));
-                update.pending.push((path.clone(), None));
-                suspended.insert(path.clone());
-            }
-            update.set_suspended_paths(suspended.iter());
-        }
-        Ok(())
-    }
-
-    pub(super) fn read_suspended_paths(&self) -> Result<BTreeSet<TreePath>> {
-        let paths = self
-            .state
-            .decode_variable(Variable::SuspendedPaths, |reader| {
-                reader.read_list("suspended path count", reader.len(), TreePath::decode)
-            })?;
-        Ok(paths.into_iter().flatten().collect())
     }
 
     /// Like [`Self::sync_paths`], but fails if any file does, and then suspends its record.
     pub(super) fn require_durable_files(&self, paths: &[&TreePath]) -> Result<()> {
         let (failures, mut update) = (self.sync_paths(paths), StateUpdate::default());
-        self.suspend_records(&mut update, failures.keys())?;
+        update.suspend_records(failures.keys());
         self.state.apply(&update)?;
         let first = self.discard_cached_content(failures).into_iter().next();
         first.map_or(Ok(()), |SkippedPath { path, reason }| {
@@ -226,13 +197,14 @@ impl StateUpdate {
             .map(|(path, _)| path)
     }
 
-    fn set_suspended_paths<'a>(&mut self, paths: impl Iterator<Item = &'a TreePath>) {
-        let (paths, mut bytes) = (Vec::from_iter(paths), Vec::new());
-        bytes.write_list(&paths, |output, path| output.write_bytes(path.as_bytes()));
-        (self.variables).push((
-            Variable::SuspendedPaths,
-            (!paths.is_empty()).then_some(bytes),
-        ));
+    /// Removes the records of `paths`, which [`Locked::resume_records`] undoes for each file that proves
+    /// intact. Any other is a concurrent version and no successor, or is checked out again.
+    pub(super) fn suspend_records<'a>(&mut self, paths: impl Iterator<Item = &'a TreePath>) {
+        for path in paths {
+            self.records.push((path.clone(), None));
+            self.pending.push((path.clone(), None));
+            self.suspensions.push((path.clone(), true));
+        }
     }
 }
 
@@ -241,7 +213,7 @@ impl Locked<'_> {
     /// that are intact and still cannot be flushed stay suspended.
     pub(super) fn resume_records(&self) -> Result<()> {
         let (workdir, state) = (self.workdir, &self.workdir.state);
-        let paths = workdir.read_suspended_paths()?;
+        let paths = state.list_suspended_paths()?;
         if paths.is_empty() {
             return Ok(());
         }
@@ -268,7 +240,11 @@ impl Locked<'_> {
             .retain(|(path, _)| FileSet::find(path).is_none_or(|set| !changed_sets.contains(&set)));
         let failures = workdir.sync_paths(&Vec::from_iter(update.list_present_paths()));
         (update.records).retain(|(path, _)| !failures.contains_key(path));
-        update.set_suspended_paths(failures.keys());
+        update.suspensions = Vec::from_iter(
+            paths
+                .iter()
+                .map(|path| (path.clone(), failures.contains_key(path))),
+        );
         update.variables.push((Variable::RecordCursor, None));
         workdir.discard_cached_content(failures);
         Ok(state.apply(&update)?)

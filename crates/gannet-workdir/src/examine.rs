@@ -1,6 +1,6 @@
 //! Reads one changed file for a commit, and decides whether what was read is consistent.
 
-pub(super) mod growing;
+mod growing;
 mod secrets;
 
 use std::{
@@ -31,9 +31,9 @@ use super::{
     record::{Fingerprint, Record},
     renames::RenameSources,
     saves::{SavedFile, StaleBase},
-    scan::Candidate,
+    scanner::Candidate,
+    skipped::SkipReason,
     versions::find_equal_entry,
-    walk::SkipReason,
 };
 use crate::{ManageFiles, Result, WorkdirError};
 

@@ -11,7 +11,6 @@ pub fn fuzz_state(input: &[u8]) {
         record.encode(&mut encoded);
         assert_eq!(Record::decode(&mut Reader::new(encoded)), Ok(record));
     }
-    let _ = super::examine::growing::decode_observations(&mut Reader::new(input.to_vec()));
     let _ = decode_journal(&mut Reader::new(input.to_vec()));
     let _ = Reader::new(input.to_vec()).read_list("step count", input.len(), decode_entry);
 }

@@ -9,7 +9,6 @@ mod access_times;
 mod adoption;
 mod bases;
 mod capabilities;
-mod change_times;
 mod checkout;
 mod commit;
 mod commit_recovery;
@@ -20,7 +19,6 @@ mod deletion_burst;
 mod deletions;
 mod destination;
 mod directories;
-mod directory_ids;
 mod displaced_files;
 mod durability;
 mod equal_content;
@@ -41,7 +39,6 @@ mod leave;
 mod manager;
 mod merge;
 mod merge_recovery;
-mod mounts;
 mod notices;
 mod omitted;
 mod plan;
@@ -54,10 +51,11 @@ mod renames;
 mod repair;
 mod restore;
 mod saves;
-mod scan;
+mod scanner;
 mod scope;
 mod selection;
 mod serialization;
+mod skipped;
 mod space;
 mod spellings;
 mod staged_output;
@@ -71,7 +69,6 @@ mod unread_links;
 mod update_changes;
 mod upgrade;
 mod versions;
-mod walk;
 mod wants;
 
 use std::{
@@ -109,9 +106,9 @@ pub use self::{
     restore::RestoreReport,
     scope::Scope,
     selection::{Selection, SelectionRule},
+    skipped::{SkipReason, SkippedPath},
     state::RecordCursor,
     status::{ChangeKind, FileState, PendingFiles, UncommittedChange, UncommittedChanges},
-    walk::{SkipReason, SkippedPath},
 };
 use gannet_local::LocalRepository;
 use gannet_model::STATE_DIRECTORY_NAME;

@@ -56,7 +56,7 @@ impl Locked<'_> {
         };
         // The failed commit of a copy may have saved it and suspended its record.
         self.resume_records()?;
-        let suspended = self.workdir.read_suspended_paths()?;
+        let suspended = state.list_suspended_paths()?;
         let has_suspended_copy = copies.iter().any(|(path, _)| suspended.contains(path));
         let mut has_reopened = false;
         for (path, original) in copies {

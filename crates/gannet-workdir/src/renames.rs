@@ -17,10 +17,8 @@ use parking_lot::Mutex;
 
 use super::{
     filesystem::{is_absent, split_path},
-    mounts::PortableStatExt,
-    omitted::is_created_before,
     record::Record,
-    scan::Candidate,
+    scanner::{Candidate, PortableStatExt, is_created_before},
 };
 
 /// The missing files on each side of a new file's size that are considered.

@@ -14,6 +14,7 @@ use super::{
     filesystem::DirectoryCache,
     merge::EditedCopy,
     plan::Task,
+    scanner::Scanner,
     scope::Scope,
     state::StateUpdate,
     versions::LiveVersions,
@@ -171,7 +172,9 @@ impl FileManager<'_> {
             let scope = Scope::from_paths(
                 (copies.keys().map(TreePath::as_str)).chain([path.map_or("", TreePath::as_str)]),
             );
-            let scan = (locked.workdir).scan_accepting(&scope, &Default::default(), path)?;
+            let scan = Scanner::new(locked.workdir)
+                .with_accepted_mount(path)
+                .scan(&scope)?;
             locked.workdir.undo_directory_removals(scan.directories)?;
             let omitted_paths = scan.omitted.into_iter().map(|file| file.path);
             let absent_paths = BTreeSet::from_iter(
@@ -837,7 +840,7 @@ impl Locked<'_> {
                 copy.path == *kept_path || FileSet::is_shared(kept_path, &copy.path)
             }));
         let scope = Scope::from_paths(parts.iter().map(|part| part.path.as_str()));
-        let missing = self.workdir.scan(&scope, &Default::default())?.missing;
+        let missing = Scanner::new(self.workdir).scan(&scope)?.missing;
         let missing_paths = Vec::from_iter(missing.into_iter().map(|(path, _)| path));
         if !missing_paths.contains(kept_path) {
             return Ok(());

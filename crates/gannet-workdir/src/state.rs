@@ -2,6 +2,7 @@
 //! journal of an unfinished commit or checkout.
 
 mod absent_files;
+mod commit_tables;
 mod record_log;
 
 use std::{
@@ -24,6 +25,7 @@ use rusqlite::{Connection, OptionalExtension, Row};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub(crate) use self::absent_files::{AbsenceReason, AbsentFile, AbsentTotals};
+pub(crate) use self::commit_tables::{DeletionBurst, DirectoryId, GrowingFile, MountPoints};
 pub use self::record_log::RecordCursor;
 use super::{
     filesystem::FileStat,
@@ -56,6 +58,7 @@ const SCHEMA: Schema = Schema {
         Migration::Sql("CREATE TABLE update_changes (path TEXT PRIMARY KEY, changes BLOB NOT NULL);"),
         Migration::Sql(absent_files::MIGRATION),
         Migration::Sql(record_log::MIGRATION),
+        Migration::Function(commit_tables::migrate_variables),
     ],
     is_durable: false,
 };
@@ -63,7 +66,7 @@ const SCHEMA: Schema = Schema {
 /// The most records of removed files that are kept. The oldest is dropped first.
 const MAX_REMOVED_RECORDS: i64 = 100_000;
 
-/// A single stored value.
+/// A single stored value. Earlier releases also used the numbers 5, 7, 9, 10, 20, 22, 30 and 37.
 #[derive(Clone, Copy)]
 pub(super) enum Variable {
     /// A [`CheckoutCursor`].
@@ -78,32 +81,18 @@ pub(super) enum Variable {
     HasUnflushedSlots = 44,
     /// The first staging slot of the next batch.
     NextSlot = 45,
-    /// The time and the number of the latest committed deletions.
-    RecentDeletions = 5,
     /// Present once a checkout has found files whose base the store has lost.
     HasLostBases = 6,
-    /// What earlier commits saw of the files that were being written.
-    GrowingFiles = 7,
     /// Present once the files that preceded this database are adopted, or the records of 0.3.0 are invalidated.
     IsInitialized = 8,
-    /// The ids that the mounts of [`Self::MountPoints`] had then.
-    MountIds = 9,
-    /// The files whose record was removed because they could not be flushed.
-    SuspendedPaths = 10,
     /// For each received rename whose new name is not written yet, the permission bits to deny to it.
     PendingPermissions = 11,
     /// The path and the base of each conflict copy in a merge that may not have ended.
     MergeJournal = 12,
-    /// The directories that were mount points when their files were committed.
-    MountPoints = 20,
     /// The recent notices.
     Notices = 21,
-    /// The ids of the directories with a tracked file that an ignore rule matches.
-    DirectoryIds = 22,
     /// The notices of the commit in [`Self::CommitJournal`].
     CommitNotices = 23,
-    /// The files that the last commit of their path skipped for a secret.
-    SecretPaths = 37,
     /// Present from a checkout that displaces a loaded file until no file is left to write.
     Displacement = 32,
     /// The number of purge records that precede every row of `update_changes`, unless that is 0.
@@ -140,6 +129,10 @@ pub(super) struct StateUpdate {
     pub absent_files: Vec<(TreePath, Option<AbsentFile>)>,
     /// Directory rows to write, or with `None` to remove.
     pub directories: Vec<(TreePath, Option<DirectoryState>)>,
+    /// Paths whose record is suspended, or with `false` no longer is.
+    pub suspensions: Vec<(TreePath, bool)>,
+    /// Replaces the stored one.
+    pub deletion_burst: Option<DeletionBurst>,
     pub variables: Vec<(Variable, Option<Vec<u8>>)>,
 }
 
@@ -166,6 +159,8 @@ impl State {
         // Only a query notices a damaged column name.
         self.find_content(0, &Digest::default())?;
         self.list_pending()?;
+        self.list_mount_points()?;
+        self.list_suspended_paths()?;
         self.list_absent_files()?;
         self.read_record_log(&RecordCursor::default())?;
         self.list_directories("", DirectoryState::Present)?;
@@ -529,6 +524,8 @@ impl State {
             && update.absent_files.is_empty()
             && update.rename_sources.is_empty()
             && update.directories.is_empty()
+            && update.suspensions.is_empty()
+            && update.deletion_burst.is_none()
             && update.variables.is_empty()
         {
             return Ok(());
@@ -701,6 +698,7 @@ fn write_update(connection: &Connection, update: &StateUpdate) -> rusqlite::Resu
             .execute([MAX_REMOVED_RECORDS])?;
     }
     absent_files::write_update(connection, update)?;
+    commit_tables::write_update(connection, update)?;
     record_log::write_update(connection, update)?;
     let mut settle = connection.prepare_cached("DELETE FROM pending WHERE path = ?")?;
     for path in &update.settled {

@@ -12,10 +12,10 @@ use super::{
     examine::find_unchanged_stat,
     filesystem::{DirectoryCache, FileStat},
     record::Record,
-    scan::Candidate,
+    scanner::{Candidate, Scanner},
     scope::Scope,
+    skipped::SkippedPath,
     state::StateUpdate,
-    walk::SkippedPath,
 };
 use crate::{FileManager, Result};
 
@@ -92,7 +92,9 @@ impl Workdir {
             let _ = self.migrate_retained_rules();
         }
         let lost_bases = self.find_lost_bases()?;
-        let mut scan = self.scan(scope, &lost_bases)?;
+        let mut scan = Scanner::new(self)
+            .with_forced_paths(&lost_bases)
+            .scan(scope)?;
         let clock_ns = match &locked {
             Some(locked) if !scan.candidates.is_empty() => locked.read_clock_ns().ok(),
             _ => None,

@@ -26,7 +26,7 @@ use super::{
     filesystem::{Directory, DirectoryCache, FileStat, Node},
     plan::Task,
     record::Record,
-    scan::Scan,
+    scanner::{Scan, Scanner},
     scope::Scope,
 };
 use crate::Result;
@@ -378,7 +378,7 @@ impl Locked<'_> {
         if !unlinked_paths.is_empty() {
             // Unlinking changes a file's ctime, which the commit then records.
             let scope = Scope::from_paths(unlinked_paths.iter().map(TreePath::as_str));
-            let mut changed = workdir.scan(&scope, &Default::default())?.candidates;
+            let mut changed = Scanner::new(workdir).scan(&scope)?.candidates;
             changed.retain(|file| unlinked_paths.contains(&file.path));
             changed.append(&mut scan.candidates);
             changed.sort_by(|left, right| left.path.cmp(&right.path));

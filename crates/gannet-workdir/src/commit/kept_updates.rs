@@ -6,7 +6,7 @@ use gannet_model::{Base, FileSet, TreePath, VersionRef};
 
 use super::Committer;
 use crate::{
-    ManageFiles, Notice, Result, Workdir, record::Record, renames::RenamedSave, scan::Scan,
+    ManageFiles, Notice, Result, Workdir, record::Record, renames::RenamedSave, scanner::Scan,
 };
 
 /// By path, what the deletion of a file supersedes in place of its base. If that is nothing, the deletion is not committed.

@@ -13,10 +13,8 @@ use super::Committer;
 use crate::{
     Result, SkipReason, SkippedPath,
     filesystem::{DirectoryCache, FileStat, Node, is_absent, split_path},
-    mounts::{PortableStat, PortableStatExt},
-    omitted::is_created_before,
     record::Record,
-    state::Variable,
+    scanner::{PortableStat, PortableStatExt, is_created_before},
 };
 
 /// What a file keeps in a rename, or in a move to another directory or drive.
@@ -116,7 +114,7 @@ impl Committer<'_> {
                 self.report.skipped.push(SkippedPath { path, reason });
                 continue;
             }
-            if self.lost_bases.contains(&path) || self.versions.is_live(&record.base)? {
+            if self.lost_bases.paths.contains(&path) || self.versions.is_live(&record.base)? {
                 deletions.push((path, record));
                 continue;
             }
@@ -245,9 +243,9 @@ impl Committer<'_> {
         if paths.is_empty() || self.options.allow_mass_deletion {
             return Ok(());
         }
-        let mut burst = workdir.read_deletion_burst()?;
+        let mut burst = workdir.state.read_deletion_burst()?;
         let held = burst.add_deletions(workdir, paths, self.options, self.examiner.clock_ns)?;
-        (self.batch.update.variables).push((Variable::RecentDeletions, Some(burst.encode())));
+        self.batch.update.deletion_burst = Some(burst);
         self.report.held_deletion_count = held.len();
         deletions.retain(|(path, _)| !held.contains(path));
         Ok(())

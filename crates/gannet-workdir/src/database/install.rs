@@ -21,12 +21,12 @@ use super::{
 use crate::{
     Workdir,
     access_times::mark_unread,
-    change_times::has_separate_ctime,
     destination::CleanFile,
     durability::clean_mapped_pages,
     error::CheckoutError,
     filesystem::{Directory, FileStat, set_mtime},
     record::{Fingerprint, Record},
+    scanner::has_separate_ctime,
     state::StateUpdate,
 };
 

@@ -58,7 +58,7 @@ use super::{
     examine::SETTLING_TIME_NS,
     filesystem::{Directory, DirectoryCache, FileStat, Node, split_path},
     record::Record,
-    scan::Candidate,
+    scanner::Candidate,
 };
 
 /// How often a snapshot or an update tries to take a lock that an application's transaction holds.

@@ -20,7 +20,7 @@ use crate::{
     ManageFiles, Result, Scope, SkipReason, SkippedPath, Workdir,
     filesystem::{Directory, DirectoryCache, Node, is_absent, split_path},
     ignore::MissingPathMatcher,
-    walk::FoundFile,
+    scanner::FoundFile,
 };
 
 pub(super) const JOURNAL_MAGIC: [u8; 8] = [0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];

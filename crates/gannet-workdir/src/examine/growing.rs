@@ -5,15 +5,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use gannet_content::Digest;
-use gannet_core::codec::{DecodeError, Reader, Writer};
 use gannet_model::FileSet;
 use gannet_platform::vfs::{self as fs, File};
-use parking_lot::Mutex;
 
 use super::{Alternatives, ExaminationResult, Examiner, Failure, Source, compute_prefix_digest};
 use crate::{
-    WorkdirError, database::Header, filesystem::FileStat, scan::Candidate, state::Variable,
+    WorkdirError, database::Header, filesystem::FileStat, scanner::Candidate, state::GrowingFile,
     text::is_text_file,
 };
 
@@ -36,16 +33,6 @@ const MAX_COPY_NS: u64 = 600_000_000_000;
 /// How long a commit waits for a writer that may be about to close the file.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(5);
-const MAX_OBSERVATIONS: usize = 1024;
-
-/// What an earlier commit saw of a file that was being written.
-#[derive(Clone, Copy)]
-pub struct Observation {
-    inode: u64,
-    clock_ns: i64,
-    size: u64,
-    digest: Digest,
-}
 
 impl Examiner<'_> {
     /// Reads `file`, which is being written, up to its current size or its last complete line.
@@ -112,14 +99,10 @@ impl Examiner<'_> {
     /// Returns whether `file` has grown like a log since an earlier commit observed it. If it has
     /// changed otherwise, or was never observed, this starts an observation.
     fn has_only_grown(&self, file: &File, stat: &FileStat) -> Result<bool, Failure> {
-        static UPDATE_LOCK: Mutex<()> = Mutex::new(());
         let state = &self.workdir.state;
-        let load = || -> Result<_, WorkdirError> {
-            let observations =
-                state.decode_variable(Variable::GrowingFiles, decode_observations)?;
-            Ok(observations.unwrap_or_default())
-        };
-        if let Some(earlier) = load()?.iter().find(|earlier| earlier.inode == stat.inode)
+        if let Some(earlier) = state
+            .find_growing_file(stat.inode)
+            .map_err(WorkdirError::from)?
             && (1..=stat.size).contains(&earlier.size)
         {
             let elapsed_ns = self.clock_ns.abs_diff(earlier.clock_ns);
@@ -135,38 +118,17 @@ impl Examiner<'_> {
                 return Ok(true);
             }
         }
-        let observation = Observation {
+        let observation = GrowingFile {
             inode: stat.inode,
             clock_ns: self.clock_ns,
             size: stat.size,
             digest: compute_prefix_digest(file, stat.size)?,
         };
-        let _guard = UPDATE_LOCK.lock();
-        let mut observations = load()?;
-        observations.retain(|earlier| earlier.inode != stat.inode);
-        observations.insert(0, observation);
-        observations.truncate(MAX_OBSERVATIONS);
-        let mut bytes = Vec::new();
-        bytes.write_list(&observations, |output, observation| {
-            output.write_varint(observation.inode);
-            output.write_varint(observation.clock_ns as u64);
-            output.write_varint(observation.size);
-            output.write_raw(&observation.digest);
-        });
-        (state.set_variable(Variable::GrowingFiles, Some(bytes))).map_err(WorkdirError::from)?;
+        state
+            .write_growing_file(&observation)
+            .map_err(WorkdirError::from)?;
         Ok(false)
     }
-}
-
-pub fn decode_observations(reader: &mut Reader) -> Result<Vec<Observation>, DecodeError> {
-    reader.read_list("observation count", MAX_OBSERVATIONS, |reader| {
-        Ok(Observation {
-            inode: reader.read_varint()?,
-            clock_ns: reader.read_varint()? as i64,
-            size: reader.read_varint()?,
-            digest: reader.read_array()?,
-        })
-    })
 }
 
 /// Returns the metadata of `file` at a moment without a writer, which is a record boundary if the

@@ -22,7 +22,6 @@ use crate::{
     Workdir,
     database::{Database, Snapshot},
     filesystem::DirectoryCache,
-    state::Variable,
 };
 
 /// What is decompressed of an archive of any size. It bounds the work for a decompression bomb.
@@ -48,7 +47,7 @@ struct Refusal {
 impl Workdir {
     /// Moves each file of `uncommitted` that a commit skipped for a secret, and would skip again, to its skipped paths.
     pub fn separate_secret_files(&self, uncommitted: &mut UncommittedChanges) -> Result<()> {
-        let paths = self.read_secret_paths()?;
+        let paths = self.state.list_secret_paths()?;
         let refused = uncommitted.changes.extract_if(.., |change| {
             change.kind != ChangeKind::Deleted
                 && paths.contains(change.path.as_str())
@@ -71,7 +70,7 @@ impl Workdir {
         scope: Option<&Scope>,
         skipped: &[SkippedPath],
     ) -> Result<()> {
-        let stored = self.read_secret_paths()?;
+        let stored = self.state.list_secret_paths()?;
         let unexamined =
             (stored.iter()).filter(|path| scope.is_some_and(|scope| !scope.contains(path)));
         let refused = (skipped.iter())
@@ -83,15 +82,9 @@ impl Workdir {
             let _ = fs::remove_file(self.get_refusal_path(path));
         }
         if paths != stored {
-            (self.state).set_variable(Variable::SecretPaths, serde_json::to_vec(&paths).ok())?;
+            self.state.write_secret_paths(&paths)?;
         }
         Ok(())
-    }
-
-    fn read_secret_paths(&self) -> Result<BTreeSet<String>> {
-        let bytes = self.state.get_variable(Variable::SecretPaths)?;
-        // The next commit finds them again, so a damaged value counts as none.
-        Ok(serde_json::from_slice(&bytes.unwrap_or_default()).unwrap_or_default())
     }
 
     fn search_change(&self, change: &UncommittedChange) -> io::Result<Result<bool>> {

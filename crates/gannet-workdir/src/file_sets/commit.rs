@@ -11,7 +11,7 @@ use crate::{
     filesystem::{DirectoryCache, FileStat, Node, split_path},
     record::Record,
     saves::StaleBase,
-    scan::{Candidate, Scan},
+    scanner::{Candidate, Scan},
 };
 
 /// A set that looks partly written is committed as it is once it is closed and has not changed for this long.

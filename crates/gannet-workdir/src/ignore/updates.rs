@@ -26,6 +26,7 @@ use crate::{
     error::CheckoutError,
     filesystem::{Node, is_absent, list_ancestors, split_path},
     plan::Task,
+    scanner::Scanner,
 };
 
 /// The file in `.gannet/` in which release 0.4.0 kept received rules.
@@ -203,7 +204,7 @@ impl Workdir {
         }
         .map_err(WorkdirError::from_io("read", &path))?;
         let mut changed_directories = Vec::new();
-        for file in self.scan(&Scope::all(), &BTreeSet::new())?.candidates {
+        for file in Scanner::new(self).scan(&Scope::all())?.candidates {
             let is_replaced = (file.record).is_none_or(|record| {
                 record.stat.inode != file.stat.inode || record.stat.mtime_ns != file.stat.mtime_ns
             });

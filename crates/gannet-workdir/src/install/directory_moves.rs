@@ -15,7 +15,6 @@ use super::{Installer, SlotState, recovery::encode_moves};
 use crate::{
     Result,
     access_times::is_unread_at,
-    change_times::has_separate_ctime,
     database::{has_database_header, is_database_size},
     destination::Destinations,
     file_use::may_be_lock_name,
@@ -23,6 +22,7 @@ use crate::{
     plan::{DirectoryMove, PlannedTask, find_directory_moves, iter_subdirectories},
     reach_fault_point,
     record::Record,
+    scanner::has_separate_ctime,
     state::{DirectoryState, StateUpdate},
 };
 
@@ -97,7 +97,8 @@ impl Installer<'_> {
     ) -> Result<Vec<ReadyMove<'t>>> {
         let mut listings = Vec::new();
         collect_listings(tasks, &candidate.source, &candidate.pairs, &mut listings);
-        let has_ctimes = self.workdir.has_modes() && self.workdir.read_mount_points()?.is_empty();
+        let has_ctimes =
+            self.workdir.has_modes() && self.workdir.state.list_mount_points()?.is_empty();
         let check_listing = |listing| self.check_directory(tasks, listing, has_ctimes);
         let results: Vec<_> = match listings.len() {
             1 => listings.iter().map(check_listing).collect::<Result<_>>()?,

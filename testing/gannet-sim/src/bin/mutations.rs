@@ -172,7 +172,7 @@ const MUTATIONS: &[Mutation] = &[
     ),
     simulate_directories(
         "directories: write an operation before the journal is durable",
-        "gannet-workdir/src/commit.rs",
+        "gannet-workdir/src/commit/transaction.rs",
         ["workdir.state.sync_with(&flush)?;", ""],
         VIOLATION,
     ),

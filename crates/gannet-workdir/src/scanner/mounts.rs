@@ -3,27 +3,25 @@
 //! A commit remembers the mount points that it saw. A directory is *detached* while its tracked files
 //! are on a file system that is not visible there. Commits and checkouts leave all of it alone.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
-use gannet_core::codec::Writer;
 use gannet_model::TreePath;
 
 use super::{
-    Workdir,
+    Scan, Scanner,
+    walk::{FoundFile, MountPoint},
+};
+use crate::{
+    Result, Scope, SkipReason, SkippedPath,
     filesystem::{Directory, DirectoryCache, FileStat, Node, is_absent},
     omitted::OmittedStatExt,
-    state::{StateUpdate, Variable},
 };
-use crate::Result;
 
 /// What identifies a file across mounts, which may change its inode and its ctime: its size and mtime.
-pub(super) type PortableStat = (u64, i64);
-
-/// Mount points, each with the id of its mount, which is empty if it is unknown.
-pub(super) type MountPoints = BTreeMap<TreePath, Vec<u8>>;
+pub(crate) type PortableStat = (u64, i64);
 
 /// Reduces metadata to what a remount keeps.
-pub(super) trait PortableStatExt {
+pub(crate) trait PortableStatExt {
     fn to_portable(self) -> PortableStat;
 }
 
@@ -33,42 +31,43 @@ impl PortableStatExt for FileStat {
     }
 }
 
-impl Workdir {
-    /// Returns the directories that were mount points when their files were last committed.
-    pub(super) fn read_mount_points(&self) -> Result<MountPoints> {
-        let paths = self
-            .state
-            .decode_variable(Variable::MountPoints, |reader| {
-                reader.read_list("mount point count", reader.len(), TreePath::decode)
-            })?;
-        let ids = self.state.decode_variable(Variable::MountIds, |reader| {
-            reader.read_list("mount id count", reader.len(), |reader| {
-                Ok(reader.read_bytes("mount id", reader.len())?.to_vec())
-            })
-        })?;
-        let ids = (ids.into_iter().flatten()).chain(std::iter::repeat(Vec::new()));
-        Ok(paths.into_iter().flatten().zip(ids).collect())
-    }
-
-    pub(super) fn write_mount_points(&self, mounts: &MountPoints) -> Result<()> {
-        let (mounts, mut paths, mut ids) = (Vec::from_iter(mounts), Vec::new(), Vec::new());
-        paths.write_list(&mounts, |output, (path, _)| {
-            output.write_bytes(path.as_bytes())
-        });
-        ids.write_list(&mounts, |output, (_, id)| output.write_bytes(id));
-        Ok(self.state.apply(&StateUpdate {
-            variables: vec![
-                (Variable::MountPoints, Some(paths)),
-                (Variable::MountIds, Some(ids)),
-            ],
-            ..StateUpdate::default()
-        })?)
+impl Scanner<'_> {
+    /// Adds the detached directories of `scope` to `scan`, and the mount points to remember.
+    pub(super) fn check_mount_points(
+        &self,
+        scope: &Scope,
+        found: &[MountPoint],
+        changed: &[&FoundFile],
+        scan: &mut Scan,
+    ) -> Result<()> {
+        let previous = self.workdir.state.list_mount_points()?;
+        let found: HashMap<_, _> = found.iter().map(|mount| (&mount.path, &mount.id)).collect();
+        let paths: BTreeSet<_> = previous.keys().chain(found.keys().copied()).collect();
+        let mut current = previous.clone();
+        for path in paths.into_iter().filter(|path| scope.intersects(path)) {
+            let files = changed.iter().filter(|file| file.path.is_within(path));
+            let stats = files.map(|file| file.stat.to_portable()).collect();
+            if Some(path) != self.accepted_mount
+                && self.is_detached(path, previous.get(path), &stats)?
+            {
+                scan.skipped.push(SkippedPath {
+                    path: path.to_string(),
+                    reason: SkipReason::Unmounted,
+                });
+            } else if let Some(&id) = found.get(path) {
+                current.insert(path.clone(), id.clone());
+            } else {
+                current.remove(path);
+            }
+        }
+        scan.mount_points = (current != previous).then_some(current);
+        Ok(())
     }
 
     /// Returns the remembered mount points that are detached.
-    pub(super) fn list_detached_directories(&self) -> Result<Vec<TreePath>> {
+    pub fn list_detached_directories(&self) -> Result<Vec<TreePath>> {
         let mut detached = Vec::new();
-        for (path, id) in self.read_mount_points()? {
+        for (path, id) in self.workdir.state.list_mount_points()? {
             if self.is_detached(&path, Some(&id), &HashSet::new())? {
                 detached.push(path);
             }
@@ -78,13 +77,13 @@ impl Workdir {
 
     /// Returns whether `directory`, which is a mount point or was one with `previous_id`, is detached.
     /// `untracked` describes its untracked files, among which a renamed file is found.
-    pub(super) fn is_detached(
+    fn is_detached(
         &self,
         directory: &str,
         previous_id: Option<&Vec<u8>>,
         untracked: &HashSet<PortableStat>,
     ) -> Result<bool> {
-        let opened = self.root.open_descendant(directory);
+        let opened = self.workdir.root.open_descendant(directory);
         let mount = opened.and_then(|directory| {
             Ok((directory.is_mount_point()?).then(|| read_mount_id(&directory)))
         });
@@ -95,8 +94,8 @@ impl Workdir {
             Err(_) => return Ok(true),
         };
         let has_file = |matches: &dyn Fn(FileStat, Option<FileStat>) -> bool| {
-            let mut directories = DirectoryCache::new(&self.root);
-            self.state.has_stat(directory, |path, recorded| {
+            let mut directories = DirectoryCache::new(&self.workdir.root);
+            self.workdir.state.has_stat(directory, |path, recorded| {
                 let current = match directories.get_node(path) {
                     Ok(Some(Node::File(stat))) => Some(stat),
                     _ => None,
@@ -129,7 +128,7 @@ impl Workdir {
     }
 }
 
-/// Returns the id of the mount of `directory`, as [`MountPoints`] has it.
+/// Returns the id of the mount of `directory`, which is empty if it is unknown.
 pub(super) fn read_mount_id(directory: &Directory) -> Vec<u8> {
     directory.read_mount_id().unwrap_or_default().into_bytes()
 }

@@ -1,21 +1,21 @@
 //! Lists the regular files of a working directory, in parallel and in path order.
 
-use std::{fmt, io};
+use std::io;
 
 use gannet_local::home::{HOME_LOCK_FILE_NAME, KEY_FILE_NAME, read_key_file};
-use gannet_model::{DIRECTORY_MARKER_NAME, PathViolation, STATE_DIRECTORY_NAME, TreePath};
+use gannet_model::{STATE_DIRECTORY_NAME, TreePath};
 use gannet_platform::LinkStat;
 use gannet_store::StoreError;
 use rayon::prelude::*;
 
-use super::{
-    Workdir,
+use super::mounts::read_mount_id;
+use crate::{
+    SkipReason, SkippedPath, Workdir,
     filesystem::{Directory, FileStat, Node, is_absent},
     ignore::{
         IGNORE_FILE_NAME, IgnoreRules, LOCAL_IGNORE_FILE_NAME, Verdict, is_local_ignore_name,
         is_version_control_path,
     },
-    mounts::read_mount_id,
     scope::Scope,
     spellings::Spellings,
     unread_links::LinkState,
@@ -24,94 +24,8 @@ use super::{
 /// The fewest entries of one directory that are worth a task of their own.
 const MIN_ENTRIES_PER_TASK: usize = 256;
 
-/// Something in the working directory that is not committed. Tracked files at or below it count
-/// as unchanged, never as deleted.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SkippedPath {
-    /// The path relative to the root, with invalid UTF-8 replaced.
-    pub path: String,
-    /// Why it is skipped.
-    pub reason: SkipReason,
-}
-
-/// Why a [`SkippedPath`] is not committed.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum SkipReason {
-    /// A symbolic link, which is neither followed nor synced.
-    #[error("symbolic links are not synced")]
-    Symlink,
-    /// A socket, FIFO or device.
-    #[error("sockets, FIFOs and devices are not synced")]
-    SpecialFile,
-    /// The working directory of another repository.
-    #[error("it is another working directory")]
-    NestedWorkdir,
-    /// The state of a version control checkout, such as `.git`.
-    #[error(
-        "version control metadata is not synced, only the files beside it; a rule for it in {IGNORE_FILE_NAME} hides this notice"
-    )]
-    VersionControl,
-    /// A directory whose tracked files are on a drive that was unmounted, exchanged or mounted over.
-    #[error(
-        "the drive that holds its files is not mounted here; nothing in it is committed or deleted"
-    )]
-    Unmounted,
-    /// The home of this or another device, which holds a secret key and the tokens of relays.
-    #[error("it is the home of a device")]
-    DeviceHome,
-    /// A key file outside a home, such as the copy of a recovery key.
-    #[error("it is the secret key of a device; move it out of the working directory")]
-    SecretKey,
-    /// Its new content has a secret key, or an invitation link that is not known to have ended.
-    #[error(
-        "it holds an invitation link or a secret key, which every member could use; delete that text (in a SQLite database, then run VACUUM) or move the file out of the working directory"
-    )]
-    EmbeddedSecret,
-    /// It is untracked, and only this local ignore file ignores it.
-    #[error(
-        "only {0:?} ignores it, where rules from other devices are kept; add a rule for it to {IGNORE_FILE_NAME} to keep it private, or end that local file with a `!` rule to sync it"
-    )]
-    ReceivedRule(String),
-    /// A directory whose received ignore rules could not be written to its local ignore file.
-    #[error(
-        "its new files are not committed, since received ignore rules cannot be written to {LOCAL_IGNORE_FILE_NAME}: {0}"
-    )]
-    RulesNotStored(String),
-    /// A name that a repository cannot hold.
-    #[error("{0}")]
-    InvalidName(PathViolation),
-    /// The name that stands for an empty directory in a repository.
-    #[error("the name {DIRECTORY_MARKER_NAME} is reserved")]
-    ReservedName,
-    /// A database whose log or journal keeps it from being read consistently.
-    #[error(transparent)]
-    SideFile(super::SideFileProblem),
-    /// It is unedited, and its version is missing from a restored home or excluded by a removal.
-    #[error(
-        "its version is not in this device's history; the next complete sync or `gannet bundle apply` fetches it or commits the file again"
-    )]
-    LostVersion,
-    /// It is untracked, and may equal the merge of versions that this device is still fetching.
-    #[error(
-        "it may equal a merge whose versions are not on this device yet; a later sync adopts or commits it"
-    )]
-    MergePending,
-    /// Reading it failed.
-    #[error("cannot read it: {0}")]
-    Unreadable(String),
-    /// Flushing it to disk failed. Its version is saved, but it is untracked until a flush succeeds.
-    #[error("cannot flush it to disk: {0}")]
-    NotDurable(String),
-    /// The block store has no room for it.
-    #[error("{0}")]
-    OutOfSpace(String),
-    /// It changed while it was read, or a process is still writing it. A later commit records it.
-    #[error("it is being written")]
-    BeingWritten,
-}
-
 /// A regular file that a walk found.
-pub(super) struct FoundFile {
+pub(crate) struct FoundFile {
     pub path: TreePath,
     pub stat: FileStat,
     /// An ignored file is committed only if it is already tracked.
@@ -147,26 +61,6 @@ pub(super) struct MountPoint {
     pub id: Vec<u8>,
     /// Whether that file system is known to store the executable flag.
     pub has_modes: bool,
-}
-
-impl SkipReason {
-    /// Returns whether the user must act for the path to be committed as they expect.
-    pub fn is_error(&self) -> bool {
-        matches!(
-            self,
-            Self::Unreadable(_)
-                | Self::RulesNotStored(_)
-                | Self::NotDurable(_)
-                | Self::OutOfSpace(_)
-                | Self::EmbeddedSecret
-        )
-    }
-}
-
-impl fmt::Display for SkippedPath {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:?}: {}", self.path, self.reason)
-    }
 }
 
 /// Lists the files of `scope`.
@@ -382,13 +276,7 @@ impl Visit<'_> {
                     if !files.is_empty() {
                         listing.files.push(std::mem::take(&mut files));
                     }
-                    listing.files.extend(sublisting.files);
-                    listing.skipped.extend(sublisting.skipped);
-                    listing.directories.extend(sublisting.directories);
-                    listing
-                        .retaining_directories
-                        .extend(sublisting.retaining_directories);
-                    listing.mount_points.extend(sublisting.mount_points);
+                    listing.append(sublisting);
                     continue;
                 }
                 Ok(None) => continue,
@@ -459,6 +347,14 @@ impl Visit<'_> {
 }
 
 impl Listing {
+    fn append(&mut self, other: Self) {
+        self.files.extend(other.files);
+        self.skipped.extend(other.skipped);
+        self.mount_points.extend(other.mount_points);
+        self.directories.extend(other.directories);
+        (self.retaining_directories).extend(other.retaining_directories);
+    }
+
     fn skip(&mut self, path: String, reason: SkipReason, is_ignored: bool) {
         self.skipped
             .push((SkippedPath { path, reason }, is_ignored));

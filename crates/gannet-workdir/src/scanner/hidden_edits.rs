@@ -8,22 +8,24 @@ use gannet_platform::vfs::TemporaryFile;
 use rayon::prelude::*;
 
 use super::{
-    Workdir,
-    examine::compute_prefix_digest,
-    filesystem::{DirectoryCache, FileStat, list_ancestors, set_mtime},
+    Scanner,
     walk::{FoundFile, MountPoint},
 };
-use crate::Result;
+use crate::{
+    Result,
+    examine::compute_prefix_digest,
+    filesystem::{DirectoryCache, FileStat, list_ancestors, set_mtime},
+};
 
 /// The year 2001, which FAT can store.
 const PROBE_MTIME_NS: i64 = 1_000_000_000_000_000_000;
 
 /// Returns whether `stat` proves that its file system stores a ctime. Any other reports the mtime instead.
-pub(super) fn has_separate_ctime(stat: &FileStat) -> bool {
+pub(crate) fn has_separate_ctime(stat: &FileStat) -> bool {
     stat.ctime_ns > stat.mtime_ns
 }
 
-impl Workdir {
+impl Scanner<'_> {
     /// Returns those of `files` that are on a file system without ctimes, and are not known to have the
     /// content of their records. Each of `files` has the metadata of its record.
     pub(super) fn find_hidden_edits<'a>(
@@ -31,7 +33,7 @@ impl Workdir {
         mut files: Vec<&'a FoundFile>,
         mount_points: &[MountPoint],
     ) -> Result<Vec<&'a FoundFile>> {
-        let has_root_modes = self.has_modes();
+        let has_root_modes = self.workdir.has_modes();
         if has_root_modes && mount_points.iter().all(|mount| mount.has_modes) {
             return Ok(Vec::new());
         }
@@ -53,12 +55,13 @@ impl Workdir {
             Some(mount) => !has_ctimes[mount],
             None => !has_root_modes && !self.has_change_times(),
         });
-        let records = (self.state).get_records(files.iter().map(|file| file.path.as_str()))?;
+        let records =
+            (self.workdir.state).get_records(files.iter().map(|file| file.path.as_str()))?;
         let edited = files.into_par_iter().zip(records).map_init(
-            || DirectoryCache::new(&self.root),
+            || DirectoryCache::new(&self.workdir.root),
             |directories, (file, record)| {
                 let digest = (directories.open_parent(&file.path))
-                    .and_then(|(directory, _)| self.open_guarded(directory, &file.path))
+                    .and_then(|(directory, _)| self.workdir.open_guarded(directory, &file.path))
                     .and_then(|opened| compute_prefix_digest(&opened, file.stat.size));
                 let is_unchanged = (digest.ok().zip(record))
                     .is_some_and(|(digest, record)| digest == *record.content.get_digest());
@@ -70,11 +73,11 @@ impl Workdir {
 
     /// Returns whether the file system of the root is known to store ctimes.
     fn has_change_times(&self) -> bool {
-        *(self.has_change_times).get_or_init(|| self.probe_change_times().unwrap_or(false))
+        *(self.workdir.has_change_times).get_or_init(|| self.probe_change_times().unwrap_or(false))
     }
 
     fn probe_change_times(&self) -> io::Result<bool> {
-        let probe = TemporaryFile::new_in(self.get_staging_path())?;
+        let probe = TemporaryFile::new_in(self.workdir.get_staging_path())?;
         set_mtime(probe.as_file(), PROBE_MTIME_NS)?;
         Ok(has_separate_ctime(&probe.as_file().read_stat()?))
     }

@@ -8,17 +8,11 @@ use std::{
     io::{self, Read},
 };
 
-pub(crate) const MAGIC: &[u8] = b"SQLite format 3\0";
-const HEADER_BYTES: usize = 100;
-const MIN_USABLE_BYTES: usize = 480;
-const MAX_PAGE_BYTES: usize = 65_536;
+pub(crate) use gannet_sqlite_format::MAGIC;
+use gannet_sqlite_format::{Cell, HEADER_BYTES, Page, PageKind, PageSizes, read_u32, read_varint};
+
 /// Tables that SQLite and GDAL derive from the others. Unrelated edits change them in the same way.
 const DERIVED_TABLE_PREFIXES: [&[u8]; 3] = [b"sqlite_", b"gpkg_", b"rtree_"];
-
-const INDEX_INTERIOR: u8 = 2;
-const TABLE_INTERIOR: u8 = 5;
-const INDEX_LEAF: u8 = 10;
-const TABLE_LEAF: u8 = 13;
 
 /// Fills a buffer with the bytes of a database from an offset.
 pub type RangeReader<'a> = &'a dyn Fn(u64, &mut [u8]) -> io::Result<()>;
@@ -52,10 +46,10 @@ impl<'a> Pages<'a> {
         read_range(0, &mut header)
             .ok()
             .filter(|()| header.starts_with(MAGIC))?;
-        // The value 1 stands for 65,536.
-        let page_bytes = usize::from(header[16]) << 8 | usize::from(header[17]) << 16;
-        let usable_bytes = (page_bytes.checked_sub(header[20].into()))
-            .filter(|bytes| (MIN_USABLE_BYTES..=MAX_PAGE_BYTES).contains(bytes))?;
+        let PageSizes {
+            page_bytes,
+            usable_bytes,
+        } = Some(PageSizes::from_header(&header)).filter(PageSizes::is_valid)?;
         Some(Self {
             read_range,
             taken_numbers: HashSet::new(),
@@ -99,19 +93,19 @@ impl<'a> Pages<'a> {
         // All leaves of a b-tree have the same depth.
         let mut level = vec![root];
         loop {
-            match self.read_page(*level.first()?)?[0] {
-                TABLE_LEAF => return Some(BTreeSet::from_iter(level)),
-                INDEX_INTERIOR | INDEX_LEAF => return Some(BTreeSet::new()),
-                _ => {}
+            let first = *level.first()?;
+            match Page::parse(first as u32, &self.read_page(first)?)?.kind {
+                PageKind::TableLeaf => return Some(BTreeSet::from_iter(level)),
+                PageKind::IndexInterior | PageKind::IndexLeaf => return Some(BTreeSet::new()),
+                PageKind::TableInterior => {}
             }
             for number in std::mem::take(&mut level) {
-                let page = self
-                    .take_page(number)
-                    .filter(|page| page[0] == TABLE_INTERIOR)?;
-                level.push(parse_integer(&page[8..12]));
-                let pointers = page[12..].get(..2 * parse_integer(&page[3..5]))?;
-                for pointer in pointers.as_chunks::<2>().0 {
-                    level.push(parse_integer(page.get(parse_integer(pointer)..)?.get(..4)?));
+                let bytes = self.take_page(number)?;
+                let page = Page::parse(number as u32, &bytes)
+                    .filter(|page| page.kind == PageKind::TableInterior)?;
+                level.push(page.get_right_child()? as usize);
+                for cell in page.iter_cells() {
+                    level.push(cell?.child? as usize);
                 }
             }
         }
@@ -121,77 +115,28 @@ impl<'a> Pages<'a> {
     pub fn visit_tree(&mut self, root: usize, visit: &mut dyn FnMut(i64, &[u8])) -> Option<()> {
         let mut unvisited = vec![root];
         while let Some(number) = unvisited.pop() {
-            let page = self.take_page(number)?;
-            let header = &page[if number == 1 { HEADER_BYTES } else { 0 }..];
-            let (kind, cell_count) = (header[0], parse_integer(&header[3..5]));
-            let is_interior = match kind {
-                INDEX_INTERIOR | TABLE_INTERIOR => true,
-                INDEX_LEAF | TABLE_LEAF => false,
-                _ => return None,
-            };
-            unvisited.extend(is_interior.then(|| parse_integer(&header[8..12])));
-            let pointers = header[if is_interior { 12 } else { 8 }..].get(..2 * cell_count)?;
-            // Cells that overlap would let a small file cost unbounded time.
-            let mut free_bytes = page.len();
-            for pointer in pointers.as_chunks::<2>().0 {
-                let mut cell = page.get(parse_integer(pointer)..)?;
-                if is_interior {
-                    unvisited.push(parse_integer(cell.split_off(..4)?));
-                }
-                if kind != TABLE_INTERIOR {
-                    let length = usize::try_from(read_varint(&mut cell)?).ok()?;
-                    let rowid = if kind == TABLE_LEAF {
-                        read_varint(&mut cell)?
-                    } else {
-                        0
-                    };
-                    let local_length = self.get_local_length(kind, length);
-                    free_bytes = free_bytes.checked_sub(local_length)?;
-                    visit(
-                        rowid as i64,
-                        &self.read_payload(cell, local_length, length)?,
-                    );
+            let bytes = self.take_page(number)?;
+            let page = Page::parse(number as u32, &bytes)?;
+            unvisited.extend(page.get_right_child().map(|child| child as usize));
+            for cell in page.iter_cells() {
+                let cell = cell?;
+                unvisited.extend(cell.child.map(|child| child as usize));
+                if page.kind != PageKind::TableInterior {
+                    visit(cell.rowid, &self.read_payload(&cell)?);
                 }
             }
         }
         Some(())
     }
 
-    /// Returns how much of a payload of `length` bytes is on a page of `kind`.
-    fn get_local_length(&self, kind: u8, length: usize) -> usize {
-        let max_length = match kind {
-            TABLE_LEAF => self.usable_bytes - 35,
-            _ => (self.usable_bytes - 12) * 64 / 255 - 23,
-        };
-        let min_length = (self.usable_bytes - 12) * 32 / 255 - 23;
-        if length <= max_length {
-            return length;
-        }
-        let local_length = min_length + (length - min_length) % (self.usable_bytes - 4);
-        if local_length <= max_length {
-            local_length
-        } else {
-            min_length
-        }
-    }
-
-    fn read_payload<'b>(
-        &mut self,
-        cell: &'b [u8],
-        local_length: usize,
-        length: usize,
-    ) -> Option<Cow<'b, [u8]>> {
-        let (local, mut link) = cell.split_at_checked(local_length)?;
-        let mut payload = Cow::Borrowed(local);
-        let mut page;
+    fn read_payload<'b>(&mut self, cell: &Cell<'b>) -> Option<Cow<'b, [u8]>> {
+        let (mut payload, mut next) = (Cow::Borrowed(cell.local_payload), cell.overflow_page);
+        let length = usize::try_from(cell.payload_bytes).ok()?;
         while payload.len() < length {
-            let data;
-            page = self.take_page(parse_integer(link.get(..4)?))?;
-            (link, data) = page.split_at(4);
-            let remaining_length = length - payload.len();
-            payload
-                .to_mut()
-                .extend(&data[..data.len().min(remaining_length)]);
+            let page = self.take_page(next? as usize)?;
+            let (data, remaining_length) = (&page[4..], length - payload.len());
+            (payload.to_mut()).extend(&data[..data.len().min(remaining_length)]);
+            next = read_u32(&page, 0);
         }
         Some(payload)
     }
@@ -225,18 +170,6 @@ pub(crate) fn iter_cells(payload: &[u8]) -> impl Iterator<Item = Option<(u64, &[
         let bytes = values.split_off(..length)?;
         Some((serial_type != 0).then_some((serial_type, bytes)))
     })
-}
-
-fn read_varint(input: &mut &[u8]) -> Option<u64> {
-    let mut value = 0;
-    for _ in 0..8 {
-        let byte = *input.split_off_first()?;
-        value = value << 7 | u64::from(byte & 0x7f);
-        if byte < 0x80 {
-            return Some(value);
-        }
-    }
-    Some(value << 8 | u64::from(*input.split_off_first()?))
 }
 
 pub(crate) fn parse_integer(big_endian: &[u8]) -> usize {

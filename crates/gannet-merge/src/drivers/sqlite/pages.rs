@@ -7,18 +7,14 @@ use std::ops::RangeInclusive;
 
 use fixedbitset::FixedBitSet;
 use foldhash::HashSet;
+use gannet_sqlite_format::{HEADER_BYTES, Page, PageKind, PageSizes, read_u32};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::redirect::SharedFile;
 use crate::{Result, SQLITE_MAGIC, error::refuse, keys::Key};
 
-const HEADER_BYTES: usize = 100;
 /// SQLite's own limit.
 const MAX_TREE_DEPTH: usize = 20;
-const INTERIOR_INDEX: u8 = 2;
-const INTERIOR_TABLE: u8 = 5;
-const LEAF_INDEX: u8 = 10;
-const LEAF_TABLE: u8 = 13;
 
 /// What one b-tree holds.
 #[derive(Default)]
@@ -64,40 +60,6 @@ pub struct PageReader {
     is_owned: FixedBitSet,
 }
 
-fn read_u32(bytes: &[u8], offset: usize) -> Option<u32> {
-    Some(u32::from_be_bytes(*bytes.get(offset..)?.first_chunk()?))
-}
-
-fn read_u16(bytes: &[u8], offset: usize) -> Option<usize> {
-    Some(u16::from_be_bytes(*bytes.get(offset..)?.first_chunk()?).into())
-}
-
-fn read_varint(bytes: &[u8], offset: &mut usize) -> Option<u64> {
-    let mut value = 0;
-    for index in 0..9 {
-        let byte = u64::from(*bytes.get(*offset)?);
-        *offset += 1;
-        value = if index == 8 {
-            value << 8 | byte
-        } else {
-            value << 7 | byte & 0x7f
-        };
-        if byte < 0x80 {
-            break;
-        }
-    }
-    Some(value)
-}
-
-/// The parts of one b-tree cell.
-struct Cell<'a> {
-    child: Option<u32>,
-    key: Key,
-    payload_bytes: u64,
-    local_payload: &'a [u8],
-    overflow_page: Option<u32>,
-}
-
 impl PageReader {
     pub fn open(file: SharedFile) -> Result<Self> {
         let (size, mut header) = (file.read().get_size(), [0; HEADER_BYTES]);
@@ -107,13 +69,11 @@ impl PageReader {
         {
             refuse!(Unreadable, "it is not an SQLite database");
         }
-        let page_bytes =
-            read_u16(&header, 16).map_or(0, |bytes| if bytes == 1 { 65536 } else { bytes });
-        let usable_bytes = page_bytes.saturating_sub(header[20].into());
-        if !page_bytes.is_power_of_two()
-            || usable_bytes < 480
-            || !size.is_multiple_of(page_bytes as u64)
-        {
+        let sizes @ PageSizes {
+            page_bytes,
+            usable_bytes,
+        } = PageSizes::from_header(&header);
+        if !sizes.is_valid() || !size.is_multiple_of(page_bytes as u64) {
             refuse!(
                 Unreadable,
                 "the database is damaged: it has {size} bytes in pages of {page_bytes}"
@@ -177,35 +137,27 @@ impl PageReader {
         tree: &mut Tree,
         last_key: &mut Option<Key>,
     ) -> Result<()> {
-        let page = self.read_page(number)?;
-        let header = &page[if number == 1 { HEADER_BYTES } else { 0 }..];
-        let kind = header[0];
-        let is_leaf = matches!(kind, LEAF_INDEX | LEAF_TABLE);
-        if depth > MAX_TREE_DEPTH || !is_leaf && !matches!(kind, INTERIOR_INDEX | INTERIOR_TABLE) {
+        let bytes = self.read_page(number)?;
+        let Some(page) = Page::parse(number, &bytes).filter(|_| depth <= MAX_TREE_DEPTH) else {
             refuse!(
                 Unreadable,
                 "the database is damaged: page {number} is no valid b-tree page"
             );
-        }
+        };
         let (mut hasher, mut first_key) = (Xxh3::new(), None);
-        let cell_count = read_u16(header, 3).unwrap_or_default();
-        let mut unused_bytes = page.len();
-        for index in 0..cell_count {
-            let offset = read_u16(header, if is_leaf { 8 } else { 12 } + 2 * index);
-            let cell = offset.and_then(|offset| self.parse_cell(kind, page.get(offset..)?));
-            let Some(cell) = cell.filter(|cell| cell.local_payload.len() <= unused_bytes) else {
+        for (index, cell) in page.iter_cells().enumerate() {
+            let Some(cell) = cell else {
                 refuse!(
                     Unreadable,
                     "the database is damaged: cell {index} is outside page {number}"
                 );
             };
-            unused_bytes -= cell.local_payload.len();
             if let Some(child) = cell.child {
                 self.visit_page(child, depth + 1, tree, last_key)?;
             }
-            let is_ordered = match kind {
-                LEAF_TABLE => last_key.replace(cell.key) < Some(cell.key),
-                INTERIOR_TABLE => last_key.replace(cell.key) <= Some(cell.key),
+            let is_ordered = match page.kind {
+                PageKind::TableLeaf => last_key.replace(cell.rowid) < Some(cell.rowid),
+                PageKind::TableInterior => last_key.replace(cell.rowid) <= Some(cell.rowid),
                 _ => true,
             };
             if !is_ordered {
@@ -214,9 +166,10 @@ impl PageReader {
                     "the database is damaged: the row ids of page {number} are out of order"
                 );
             }
-            first_key.get_or_insert(cell.key);
+            first_key.get_or_insert(cell.rowid);
             hasher.update(
-                &(u128::from(cell.key as u64) << 64 | u128::from(cell.payload_bytes)).to_le_bytes(),
+                &(u128::from(cell.rowid as u64) << 64 | u128::from(cell.payload_bytes))
+                    .to_le_bytes(),
             );
             hasher.update(cell.local_payload);
             let (mut next, mut unread_bytes) = (
@@ -229,64 +182,21 @@ impl PageReader {
                 hasher.update(&overflow[4..][..length as usize]);
                 (next, unread_bytes) = (read_u32(&overflow, 0), unread_bytes - length);
             }
-            tree.row_count += u64::from(kind != INTERIOR_TABLE);
+            tree.row_count += u64::from(page.kind != PageKind::TableInterior);
             tree.total_bytes += cell.payload_bytes;
             tree.max_row_bytes = tree.max_row_bytes.max(cell.payload_bytes);
         }
-        let keys = match kind {
-            LEAF_TABLE => first_key.zip(*last_key).map(|(first, last)| first..=last),
-            INTERIOR_TABLE => None,
+        let keys = match page.kind {
+            PageKind::TableLeaf => first_key.zip(*last_key).map(|(first, last)| first..=last),
+            PageKind::TableInterior => None,
             _ => Some(Key::MIN..=Key::MAX),
         };
         tree.leaves.extend(keys.map(|keys| Leaf {
             keys,
             hash: hasher.digest128(),
         }));
-        match is_leaf {
-            true => Ok(()),
-            false => self.visit_page(
-                read_u32(header, 8).unwrap_or_default(),
-                depth + 1,
-                tree,
-                last_key,
-            ),
-        }
-    }
-
-    fn parse_cell<'a>(&self, kind: u8, bytes: &'a [u8]) -> Option<Cell<'a>> {
-        let has_child = matches!(kind, INTERIOR_INDEX | INTERIOR_TABLE);
-        let mut offset = if has_child { 4 } else { 0 };
-        let payload_bytes = if kind == INTERIOR_TABLE {
-            0
-        } else {
-            read_varint(bytes, &mut offset)?
-        };
-        let has_key = matches!(kind, INTERIOR_TABLE | LEAF_TABLE);
-        let key = if has_key {
-            read_varint(bytes, &mut offset)? as Key
-        } else {
-            0
-        };
-        let usable_bytes = self.usable_bytes as u64;
-        let max_local = if has_key {
-            usable_bytes - 35
-        } else {
-            (usable_bytes - 12) * 64 / 255 - 23
-        };
-        let min_local = (usable_bytes - 12) * 32 / 255 - 23;
-        let local_bytes = match payload_bytes <= max_local {
-            true => payload_bytes,
-            false => Some(min_local + (payload_bytes - min_local) % (usable_bytes - 4))
-                .filter(|bytes| *bytes <= max_local)
-                .unwrap_or(min_local),
-        };
-        let end = offset + local_bytes as usize;
-        Some(Cell {
-            child: read_u32(bytes, 0).filter(|_| has_child),
-            key,
-            payload_bytes,
-            local_payload: bytes.get(offset..end)?,
-            overflow_page: read_u32(bytes, end),
+        (page.get_right_child()).map_or(Ok(()), |child| {
+            self.visit_page(child, depth + 1, tree, last_key)
         })
     }
 }

@@ -2,7 +2,7 @@
 
 **Design.** Connections are pairs of production sessions over in-memory histories. A step sends a frame, delivers one, submits a batch or makes one durable, in random order, and
 frames are split so that a cut can fall at any message. Each seed switches whole kinds of fault off: with all on, one recovery hides the next fault. The block scheduler has its own simulation
-(`block-scheduling.md`), and the real store has `disk-faults.md`.
+(`block-scheduling.md`), the real store has `disk-faults.md`, and the real working directory has `file-system-trait.md`.
 
 **Convergence alone is too weak an oracle.** The digest check repairs almost any mistake by comparing everything again. So the simulation also fails on a restart that has no cause: a digest mismatch
 between parties that never lied. That alone catches three of the deliberate faults, among them the dropped cursor digest.

@@ -136,7 +136,7 @@ impl Profile {
         ..Self::LINUX
     };
 
-    /// NTFS, with access times enabled.
+    /// NTFS, with access times enabled. It delays only their write to the disk.
     pub const WINDOWS: Self = Self {
         name: "windows",
         system: System::Windows,
@@ -144,7 +144,7 @@ impl Profile {
         inodes: Inodes::Unique,
         clock_tick_ns: 15_625_000,
         time_resolution_ns: 100,
-        access_times: AccessTimes::Delayed(HOUR_NS),
+        access_times: AccessTimes::Delayed(0),
         has_modes: false,
         has_exchange: false,
         file_system_sync: FileSystemSync::Absent,

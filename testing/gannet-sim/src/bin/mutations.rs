@@ -126,6 +126,7 @@ const fn run_scenarios(
 const NAMING: &str = "gannet-workdir-rules/src/naming.rs";
 const ORIGIN: &str = "gannet-workdir-rules/src/origin/mod.rs";
 const REWRITES: &str = "gannet-workdir-rules/src/rewrites.rs";
+const STAGER: &str = "gannet-workdir/src/checkout/stager.rs";
 /// For a fault that can break several promises.
 const VIOLATION: &str = "violation at seed";
 const RECORD_LOST: &str = "no current file of node";
@@ -196,7 +197,7 @@ const MUTATIONS: &[Mutation] = &[
     ),
     simulate_directories(
         "directories: rename a staged file without flushing it",
-        "gannet-workdir/src/checkout.rs",
+        STAGER,
         [
             "(slot, flush.sync_file(&*file))",
             "(slot, file.read_stat().map(drop))",
@@ -205,11 +206,8 @@ const MUTATIONS: &[Mutation] = &[
     ),
     simulate_directories(
         "directories: rename before the journal is durable",
-        "gannet-workdir/src/install.rs",
-        [
-            "        state.sync()?;\n        reach_fault_point()?;\n",
-            "        reach_fault_point()?;\n",
-        ],
+        STAGER,
+        ["workdir.state.sync_with(&flush)?;", ""],
         VIOLATION,
     ),
     simulate_directories(

@@ -19,6 +19,18 @@ The only way to get old files out was `restore`, which changes them for the whol
 
 A mismatch of the digest names candidates, not proven differences: the files that a cutoff excludes, and those with concurrent versions. A digest per file would not fit in a body.
 
+## Costs
+
+One run of a development build on 2 cores and tmpfs, with 20,000 small files and 200 of 2.7 MB (602 MB), all local.
+
+| Command | Seconds |
+|---|---|
+| `tag` | 0.23 |
+| `export` | 2.7. `cp -r` of its result and `sha256sum --check` take 4.5. |
+| `ls FILE --at` a tag, or a date | 0.05, against 0.02 for the current state. Both read the whole tree or log. |
+
+An export reads each block twice, since `write_content` verifies a file before its first byte.
+
 ## Wrong guesses
 
 - The export's list of roots never shrank, so the sync asked for complete roots forever. The previews' list had the same form, and ended only because a preview is recorded separately.

@@ -13,6 +13,7 @@
 //! | Must the earlier bases be read for that? | [`RecordedSave::is_edit_of_current`], from the [`UpdateChanges`] |
 //! | Does a deletion supersede an unread update? | [`EarlierBases::protects_from_deletion`] |
 //! | Which missing file does a new one continue? | [`pair_paths`] |
+//! | Which removed file does a save resemble? | [`LineSketch`] |
 //! | Which unchanged files does a commit write again? | [`list_rewritten_paths`] |
 
 mod archive;
@@ -23,6 +24,7 @@ mod naming;
 mod origin;
 mod renames;
 mod rewrites;
+mod sketch;
 mod sqlite;
 
 pub use self::{
@@ -37,6 +39,7 @@ pub use self::{
     },
     renames::{PathMatch, pair_paths},
     rewrites::list_rewritten_paths,
+    sketch::LineSketch,
     sqlite::{RangeReader, read_slice_range},
 };
 

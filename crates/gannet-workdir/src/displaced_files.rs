@@ -9,26 +9,29 @@ use std::{
     sync::Arc,
 };
 
-use gannet_content::Digest;
+use gannet_content::{Digest, read_blocks};
 use gannet_core::codec::Writer;
 use gannet_local::{LogOptions, Tree};
-use gannet_model::{Base, LogEvent, TreePath, VersionRef};
+use gannet_model::{Base, ContentRef, LogEvent, TreePath, VersionRef};
 use gannet_platform::vfs::File;
-use gannet_workdir_rules::{EarlierBases, UnknownBase};
+use gannet_workdir_rules::{EarlierBases, LineSketch, UnknownBase};
 use parking_lot::Mutex;
 
 use super::{
     Workdir,
-    filesystem::{DirectoryCache, split_path},
+    filesystem::DirectoryCache,
     omitted::OmittedStatExt,
     plan::PlannedTask,
     record::Record,
     state::{StateUpdate, Variable},
 };
-use crate::Result;
+use crate::{ManageFiles, Result};
 
-/// A save is compared with at most this many smaller removed files, and as many larger ones. Each is read whole.
-const MAX_SIMILAR_COUNT: usize = 4;
+/// The most removed files whose records are compared with one save.
+const MAX_SIMILAR_COUNT: usize = 3;
+/// The most removed files among which those are chosen, and the size after which no further one is read.
+const MAX_SKETCHED_COUNT: usize = 4096;
+const MAX_SKETCHED_BYTES: u64 = 256 << 20;
 
 /// The value of [`Variable::Displacement`]: a checkout has displaced a file that an editor may have loaded.
 #[derive(Clone, Copy)]
@@ -43,16 +46,20 @@ pub(super) struct Displacement {
 struct RemovedFiles {
     /// Their paths, by size and digest.
     by_content: BTreeMap<u64, BTreeMap<Digest, String>>,
-    /// Their paths, by [`reverse_path`].
-    by_suffix: BTreeMap<Vec<u8>, String>,
+    /// By path, the sketch of each that was read. It is `None` if this device lacks the content.
+    sketches: Mutex<HashMap<String, Option<LineSketch>>>,
 }
 
 /// The removed files that a save may have been edited from.
 pub(super) enum DisplacedBase {
     /// The save starts with all of it.
     Prefix(Base),
-    /// Only their names or sizes suggest that, so their records decide.
-    Similar(Vec<Base>),
+    /// They share the most lines with the save, so their records decide.
+    Similar {
+        bases: Vec<Base>,
+        /// Whether too many files were removed to read them all.
+        is_incomplete: bool,
+    },
 }
 
 /// The removed files that each [`UnknownBase`] of one commit stands for.
@@ -234,7 +241,6 @@ impl Workdir {
                     |path, record| {
                         (files.by_content.entry(record.stat.size).or_default())
                             .insert(*record.content.get_digest(), path.to_owned());
-                        files.by_suffix.insert(reverse_path(path), path.to_owned());
                     },
                 )?;
                 entry.insert(Arc::new(files)).clone()
@@ -245,11 +251,7 @@ impl Workdir {
         let prefix_path = (files.find_longest_prefix(file, size))
             .map_err(self.describe_io("read a saved file in"))?;
         let Some(removed) = get_record(prefix_path)? else {
-            let mut bases = Vec::new();
-            for other in files.list_similar(path, size) {
-                bases.extend(get_record(Some(other))?.map(|record| record.base));
-            }
-            return Ok(Some(DisplacedBase::Similar(bases)));
+            return self.find_similar_files(&files, file, size);
         };
         // A stale save can be merged if it supersedes a version of its own path.
         let (mut base, digest) = (removed.base, removed.content.get_digest());
@@ -272,6 +274,70 @@ impl Workdir {
             Ok(())
         })?;
         Ok(Some(DisplacedBase::Prefix(base)))
+    }
+
+    /// Returns those of `files` that are most like the first `size` bytes of `file`. One commit reads each only once.
+    fn find_similar_files(
+        &self,
+        files: &RemovedFiles,
+        mut file: &File,
+        size: u64,
+    ) -> Result<Option<DisplacedBase>> {
+        let mut candidates = files.iter_similar_sizes(size).peekable();
+        if candidates.peek().is_none() {
+            return Ok(None);
+        }
+        let mut saved = LineSketch::default();
+        (file.rewind())
+            .and_then(|()| io::copy(&mut file.take(size), &mut saved))
+            .map_err(self.describe_io("read a saved file in"))?;
+        let (saved, mut sketches) = (saved.finish(), files.sketches.lock());
+        let (mut ranking, mut byte_count) = (Vec::new(), 0);
+        for _ in 0..MAX_SKETCHED_COUNT {
+            let Some((size, path)) = candidates.next_if(|_| byte_count < MAX_SKETCHED_BYTES) else {
+                break;
+            };
+            byte_count += size;
+            if !sketches.contains_key(path) {
+                sketches.insert(path.clone(), self.sketch_removed_file(path)?);
+            }
+            let similarity =
+                (sketches[path].as_ref()).map(|sketch| sketch.estimate_similarity(&saved));
+            ranking.push((std::cmp::Reverse(similarity), path));
+        }
+        drop(sketches);
+        ranking.sort_by_key(|(similarity, _)| *similarity);
+        let mut bases = Vec::new();
+        for (_, path) in ranking.into_iter().take(MAX_SIMILAR_COUNT) {
+            bases.extend((self.state.get_removed_record(path)?).map(|record| record.base));
+        }
+        Ok(Some(DisplacedBase::Similar {
+            bases,
+            is_incomplete: candidates.peek().is_some(),
+        }))
+    }
+
+    /// Returns `None` if this device lacks the content of the removed file `path`.
+    fn sketch_removed_file(&self, path: &str) -> Result<Option<LineSketch>> {
+        let (files, mut sketch) = (self.repository.manage_files(), LineSketch::default());
+        let Some(record) = self.state.get_removed_record(path)? else {
+            return Ok(None);
+        };
+        let result = match &record.content {
+            ContentRef::Blocks(content) => {
+                let blocks = self.repository.get_blocks()?;
+                read_blocks(&blocks, content, record.stat.size, &mut sketch).map_err(Into::into)
+            }
+            ContentRef::Inline { .. } => {
+                let entry =
+                    files.find_available_base_entry(&self.repository.get_tree()?, &record.base)?;
+                entry.map_or(Ok(()), |entry| files.write_content(&entry, &mut sketch))
+            }
+        };
+        match result {
+            Err(error) if error.is_system_failure() || error.is_damage() => Err(error),
+            result => Ok(result.ok().map(|()| sketch.finish())),
+        }
     }
 }
 
@@ -298,29 +364,21 @@ impl RemovedFiles {
         Ok(found)
     }
 
-    /// Lists the paths of those that share the longest suffix with `path`, and then of those that are nearest to `size`,
-    /// within a factor of 2.
-    fn list_similar(&self, path: &TreePath, size: u64) -> Vec<&str> {
-        let key = reverse_path(path);
-        let (before, after) = (
-            self.by_suffix.range(..key.clone()).rev(),
-            self.by_suffix.range(key..),
-        );
-        let named = (before.take(1).chain(after.take(1)))
-            .map(|(_, other)| other)
-            .filter(|other| split_path(other).1 == path.get_name());
-        let smaller = (self.by_content.range(size / 2..size).rev())
-            .flat_map(|(_, paths)| paths.values())
-            .take(MAX_SIMILAR_COUNT);
-        let larger = (self.by_content.range(size..=size.saturating_mul(2)))
-            .flat_map(|(_, paths)| paths.values())
-            .take(MAX_SIMILAR_COUNT);
-        let (mut paths, mut seen) = (Vec::new(), HashSet::new());
-        paths.extend((named.chain(smaller).chain(larger)).filter(|other| seen.insert(*other)));
-        paths.into_iter().map(String::as_str).collect()
+    /// Iterates over those whose size is within a factor of 2 of `size`, alternating between the nearest smaller and larger ones.
+    fn iter_similar_sizes(&self, size: u64) -> impl Iterator<Item = (u64, &String)> {
+        fn iter_paths<'a>(
+            (size, paths): (&'a u64, &'a BTreeMap<Digest, String>),
+        ) -> impl Iterator<Item = (u64, &'a String)> {
+            paths.values().map(|path| (*size, path))
+        }
+        let mut smaller = (self.by_content.range(size / 2..size).rev()).flat_map(iter_paths);
+        let mut larger =
+            (self.by_content.range(size..=size.saturating_mul(2))).flat_map(iter_paths);
+        std::iter::from_fn(move || {
+            let pair = [smaller.next(), larger.next()];
+            pair.iter().any(Option::is_some).then_some(pair)
+        })
+        .flatten()
+        .flatten()
     }
-}
-
-fn reverse_path(path: &str) -> Vec<u8> {
-    path.bytes().rev().collect()
 }

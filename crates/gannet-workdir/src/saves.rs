@@ -110,9 +110,13 @@ impl Workdir {
             _ => return self.compare_with_bases(saved, &record.earlier_bases),
         };
         let (mut bases, mut similar_bases) = (record.earlier_bases.clone(), Vec::new());
+        let mut is_undecided = false;
         match displaced_base {
             Some(DisplacedBase::Prefix(base)) => bases = bases.with_oldest(base, path),
-            Some(DisplacedBase::Similar(others)) => similar_bases = others,
+            Some(DisplacedBase::Similar {
+                bases,
+                is_incomplete,
+            }) => (similar_bases, is_undecided) = (bases, is_incomplete),
             None => {}
         }
         if saved.is_update_unread && !bases.has_known_base() {
@@ -137,7 +141,16 @@ impl Workdir {
                 return Ok(found);
             }
         }
-        Ok(None)
+        if !is_undecided {
+            return Ok(None);
+        }
+        let replaced = (self.repository.manage_files())
+            .find_available_base_entry(&self.repository.get_tree()?, &record.base)?;
+        Ok(replaced.map(|entry| StaleBase::Ambiguous {
+            replaced_id: entry.version,
+            missing: MissingRecords::default(),
+            is_truncated: false,
+        }))
     }
 
     fn compare_with_bases(

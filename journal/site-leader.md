@@ -1,6 +1,6 @@
 # One leader per repository and site
 
-**Adopted at the second attempt.** The rules that it replaces, claims, are last in the commit "Restore the site's claims".
+**Adopted at the second attempt.** The rules that it replaces, claims, are last in the commit "Restore the site's claims". The leader is now [agreed during an outage](agreed-leader.md).
 
 ## Problem
 

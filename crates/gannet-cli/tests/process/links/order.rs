@@ -289,17 +289,20 @@ fn measure_save_during_photographs() {
         write_photographs(author, photograph_count, 2_700_000);
         author.run_ok(&[if is_upload { "commit" } else { "sync" }]);
         let _daemons = camp.start_daemons();
-        let seconds = [1, 2, 3, 4].map(|index| {
+        let seconds = [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12].map(|index| {
             sleep(Duration::from_secs(if index == 1 { 13 } else { 4 }));
             let path = format!("notes-{index}.docx");
             author.write_file(&path, generate_bytes(index, 200_000));
             measure_seconds(|| has_file(receiver, &path))
         });
-        println!("{name}, upload {is_upload}, {photograph_count} photographs: {seconds:.1?} s");
+        let mean = seconds.iter().sum::<f64>() / seconds.len() as f64;
+        println!(
+            "{name}, upload {is_upload}, {photograph_count} photographs: mean {mean:.1} of {seconds:.1?} s"
+        );
     };
     std::thread::scope(|scope| {
         for name in ["vsat_steady", "certus"] {
-            for (is_upload, count) in [(true, 0), (true, 12), (false, 0), (false, 12)] {
+            for (is_upload, count) in [(true, 0), (true, 24), (false, 0), (false, 24)] {
                 scope.spawn(move || measure_case(name, is_upload, count));
             }
         }

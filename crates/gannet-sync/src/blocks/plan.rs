@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 
 use gannet_core::{
     BlockId, BranchIndex, RepositoryId, TransferClass,
-    block::{MAX_TREE_BYTES, VerifiedBlock},
+    block::{BlockLink, MAX_TREE_BYTES, VerifiedBlock},
     codec::Writer,
     transfer::{BlockRead, BlockStorage, BlockStorageError, RootState, StoreRevision},
 };
@@ -134,7 +134,8 @@ pub(super) fn plan_stream(
             }
             max_payload_bytes = max_payload_bytes.min(plan.payload.len() + MAX_MEDIA_BYTES);
         }
-        let (mut is_whole, mut unsent_bytes) = (reader.has_known_base(&chain)?, chain.new_bytes);
+        let mut new_base = reader.find_new_base(&chain)?;
+        let (mut is_whole, mut unsent_bytes) = (new_base.is_none(), chain.new_bytes);
         for root in chain.blocks.iter().rev() {
             let free_bytes = max_payload_bytes.saturating_sub(plan.payload.len());
             let free_bytes = free_bytes.min(MAX_VERSION_BYTES);
@@ -147,6 +148,16 @@ pub(super) fn plan_stream(
                 && count_cost(root) <= free_bytes
             {
                 blocks.push(root.clone());
+            }
+            // So it does with the manifest of a new base, such as the photograph below a preview.
+            if let Some(base) = new_base.take().filter(|base| !base.is_leaf())
+                && !blocks.is_empty()
+                && !is_superseded
+                && is_in_first_window
+            {
+                let cost: usize = blocks.iter().map(count_cost).sum();
+                let manifest = reader.read_block(base.id)?;
+                blocks.extend(manifest.filter(|block| cost + count_cost(block) <= free_bytes));
             }
             let sent_bytes = append_version(&mut plan.payload, &blocks);
             unsent_bytes = unsent_bytes.saturating_sub(sent_bytes);
@@ -294,13 +305,14 @@ impl<'a> BoundedReader<'a> {
         Ok(chains)
     }
 
-    /// Returns whether `chain` has no base, or one that is an earlier version. A rebase makes a base that is not.
-    fn has_known_base(&self, chain: &Chain) -> Result<bool, BlockStorageError> {
+    /// Returns the base of `chain` unless that is an earlier version. A rebase and a preview make such a base.
+    fn find_new_base(&self, chain: &Chain) -> Result<Option<BlockLink>, BlockStorageError> {
         let base = chain.blocks.last().and_then(VerifiedBlock::get_base);
         let Some(base) = base.filter(|base| !base.is_delta()) else {
-            return Ok(true);
+            return Ok(None);
         };
-        Ok(self.storage.get_root_states(&self.repository, &[base.id])? == [RootState::Complete])
+        let states = self.storage.get_root_states(&self.repository, &[base.id])?;
+        Ok((states != [RootState::Complete]).then_some(base))
     }
 
     /// Returns `root` and its subtrees without its base, parents first, or nothing if they exceed `free_bytes`.

@@ -132,6 +132,20 @@ fn download_streams_the_newest_version_of_each_log() {
 }
 
 #[test]
+fn version_with_a_new_base_takes_two_round_trips() {
+    for editor in [DEVICE, RELAY] {
+        let (mut world, _) = create_edits(editor, 0, 0);
+        let file = world.add_file(4, 100_000, &[]).append_delta(&[7; 500]);
+        let files = [world.insert_file(file, &[editor])];
+        let round_trip_count = match editor {
+            DEVICE => upload_files(&mut world, &files).0,
+            _ => download_files(&mut world, &files, &files, MAX_STREAM_BYTES).0,
+        };
+        assert_eq!(round_trip_count, 2, "editor {editor}");
+    }
+}
+
+#[test]
 fn streamed_delta_whose_base_the_relay_lacks_is_offered_again() {
     let (mut world, edits) = create_edits(DEVICE, 3, 100);
     upload_files(&mut world, &edits[2..]);

@@ -325,6 +325,18 @@ impl Engine {
         self.remotes.map_remotes(is_exchanging).contains(&true)
     }
 
+    /// Like [`Self::is_exchanging`], where the push has ended, so that only arriving operations remain.
+    pub fn is_pulling(&self, repository: &RepositoryId) -> bool {
+        let is_pulling = |remote: &Remote| {
+            let status = remote.get_status();
+            status.state == ConnectionState::Connected
+                && status.kind == Some(PartyKind::Relay)
+                && status.pending.contains(repository)
+                && status.pushed.contains(repository)
+        };
+        self.remotes.map_remotes(is_pulling).contains(&true)
+    }
+
     /// Opens what the answer of a remote will need, if all repositories can stay open.
     fn open_repositories(&self) {
         let ids = match self.is_live() {

@@ -445,8 +445,12 @@ impl Workers {
                 .then(|| state.open_repositories.pop_front());
             let (slot, now) = (state.slots.entry(id).or_default(), Instant::now());
             let has_other_problems = slot.worker.list_problems() != worker.list_problems();
-            // A commit may have ended or started a deferral.
-            if (slot.worker.has_wants && !worker.has_wants) || has_other_problems || has_commit {
+            // A commit may have ended or started a deferral, and the exchange of a catch-up may have ended meanwhile.
+            if (slot.worker.has_wants && !worker.has_wants)
+                || has_other_problems
+                || has_commit
+                || worker.is_catching_up
+            {
                 engine.remotes.request_evaluation();
             }
             if let Some(pause) = end.checkout_pause {

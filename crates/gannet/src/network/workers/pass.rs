@@ -575,9 +575,12 @@ impl Pass<'_> {
             (self.worker.has_failed_tree, self.worker.is_index_stale) = (true, true);
             let previous_count = self.worker.updated.map_or(0, |size| size.operation_count);
             // Writing the index or the files after each batch of a catch-up would rewrite most of them each time.
+            // The rest of a short pull would wait for the flushes of a checkout, and then need its own.
             self.worker.is_catching_up = !request.ends_catch_up
-                && size.operation_count >= previous_count + CATCH_UP_OPERATION_COUNT
-                && (repository.local.prefetch_tree()? || engine.is_exchanging(&self.id));
+                && match size.operation_count >= previous_count + CATCH_UP_OPERATION_COUNT {
+                    true => repository.local.prefetch_tree()? || engine.is_exchanging(&self.id),
+                    false => engine.is_pulling(&self.id),
+                };
             if !self.worker.is_catching_up {
                 repository.get_tree()?;
                 engine

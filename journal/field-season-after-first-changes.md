@@ -3,7 +3,7 @@
 `workloads/field-season.toml` with 122 daemons on one machine. **Before** is `175d1113` (release 0.4.0 with the generator and the time accounting), and **after** is `e4697946`.
 Each ran three times, alternately, with seeds 3501 to 3503.
 
-- **One run of `e4697946` had a violation**, which is [not explained](#the-violation). The baseline had none.
+- **One run of `e4697946` had a violation**, which was [examined later](reconnect-critical-path.md#the-early-synced). The baseline had none.
 - **The worst work time fell** by a factor of 2.8 to 4.2 in offices, on Wi-Fi, on cellular links and in camps. There, every run after is better than every run before. Unfinished syncs fell from 16 to 2.
 - **No gain is shown in any median, or in the share within the goal:** 34% of 801 syncs before, and 34% of 820 after. The ranges of the runs overlap in every class.
 - **Media in camps and offices, and the relay's memory, [regressed](#regressions).**

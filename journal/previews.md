@@ -24,7 +24,8 @@ It times the previews of the three largest files, which are scheduled last.
 | Down | 14.7 s | 1.02 MB |
 
 These images are noise on a gradient, so their previews are small. A real one may take up to a 64th of its file, and at most 12 KiB.
-Neither real photographs nor the CPU time that previews add to a commit were measured.
+32 real JPEGs of 66 MB, from Debian's `mate-backgrounds`, `lomiri-wallpapers-16.04` and `forensics-samples-files`, all got a preview: 125 kB together, or 0.19%.
+Their commit took 2.8 CPU s, against 0.3 with release 0.4.0, in one run.
 
 ## What remains
 

@@ -38,20 +38,33 @@ The gains are counted in the trace of one repository. The changes were not timed
 | Cached comparisons are not flushed, and the descriptions of new views share one flush | 10 per merged file |
 
 **Why `syncfs`.** POSIX has no other call that covers several files. Writing each file with `sync_file_range` and flushing once relies on one file system's journal.
-The price is that `syncfs` also writes other programs' data, which can take half a minute while somebody copies a card. So a few files share only while the machine has at most 16 MiB unwritten.
+The price is that `syncfs` also writes other programs' data, which can take half a minute while somebody copies a card. So a few files shared only while the machine had at most 16 MiB unwritten, which [the allowance](#the-allowance) has replaced.
 Linux reports that amount only for the whole machine.
 
 **Which kernels.** `syncfs` reports errors of file data since 5.8, and by its change history those of the journal since 5.17; the second figure was not checked against the source. After a shared flush, each open file is asked for its own error.
 **macOS** gets an `fsync` per file and one `F_FULLFSYNC`, with a plain `fsync` where that is rejected. That code was type-checked and never run.
 
-**A view's description is still flushed,** once per pass. Retention may release what it was merged from while a working file holds it.
+**A view's description is still flushed,** with its staged file. Retention may release what it was merged from while a working file holds it.
+
+## The allowance
+
+The limit of 16 MiB was a cliff, and a trap: once nothing shares, nothing writes the unwritten data either. Now the thread that runs a flush compares costs. It shares if the machine has at most 8 MiB unwritten per waiting file,
+which is about what a disk writes in the time of one fsync. With 40 MiB, a step then makes at most 4 flushes. With gigabytes it is as before. The 8 MiB are an estimate, and no real slow disk was measured.
+
+With that, [one flush for the staged files and the journal](reconnect-critical-path.md), and a wait of a quarter flush for any number of members, three runs on tmpfs gave:
+
+| Flushes | `52c917c1` | Now | Goal |
+|---|---|---|---|
+| `gannet sync`, 1 repository | 8 to 10 | 7 to 9 | 6 |
+| 8 repositories | 15 to 22 | 13 to 22 | 8 |
+| A daemon, until the files are visible, with 1 | 3 | 2, and once 4 | |
+| With 8 | 5 or 6 | 5 or 6 | |
 
 ## What stands in the way of 6 and 8
 
-The 8 flushes of one repository each order two steps: content, operation; received operations; received blocks; staged files, journal, renames, records.
+The 7 flushes of one repository each order two steps: content, operation; received operations; received blocks; staged files with the journal, renames, records.
 A run has 2 or 3 more if it also writes something that is rare, such as a new pack or the activity file.
 
-- **Staged files with the journal** would save one. After a torn flush, recovery would take a partial staged file for a displaced edit, and publish it. Only the inode tells them apart, and a copied disk has other inodes. Not built.
 - **Records without a flush** would save one. Recovery takes a file with the old content for an update that did not happen, so a user's revert after power loss would be overwritten. It also follows the moment at which the file is visible. Not built.
 - **Received operations and blocks** share a flush only if they arrive together. A single sync asks for the blocks later.
 - **With 8 repositories,** the history's writer takes the first commit alone and the other seven next, in both directions. Each concurrent commit also leases its own pack, and a new pack is a flushed commit of the index. One checkout out of step adds two flushes.
@@ -60,5 +73,5 @@ A run has 2 or 3 more if it also writes something that is rare, such as a new pa
 
 ## Wrong guesses
 
-- A flush first waited up to half a flush's time for every member of the previous one. With one repository that wasted 10 ms twice, since its next step waits for both of its flushes. It now waits only if it expects three or more.
+- A flush first waited up to half a flush's time for every member of the previous one. With one repository that wasted 10 ms twice, since its next step waits for both of its flushes. It now waits a quarter.
 - Racing `syncfs` against separate fsyncs cannot bound the delay: a process does not exit while a thread is in that call.

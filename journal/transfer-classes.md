@@ -34,6 +34,8 @@ Seconds until each of four 200 kB saves is visible, during twelve photographs of
 | Certus, down | 8.6 to 14.9 | Not recorded | 13.6, 14.2, 13.3, 16.5 | 13.4, 13.2, 19.1, 17.1 |
 
 The Certus profile varies too much for four saves to decide the goal. Its downloads average 2.4 s above idle, where 1.6 s are allowed.
+Twelve saves, in one later run, had these means when idle and behind photographs: VSAT 4.8 and 5.5 s up, 2.3 and 2.9 s down; Certus 9.4 and 12.7 s up, 11.0 and 12.7 s down.
+So VSAT meets the goal, and Certus misses it by 1.7 s up and 0.1 s down, where single saves vary by about 3 s. Its rate falls to a quarter at times, and the bytes that are then in flight cannot be overtaken. That cause was not confirmed.
 Before the `Absent` answers, the VSAT uploads to a 0.4.0 relay took 27.8, 7.9, 10.2 and 7.6 s.
 
 | Case | Before | After |
@@ -73,7 +75,6 @@ Starlink's work time shows no gain, and its media time is longer. Neither cause 
 ## What remains
 
 - Repeat the runs of the camps on an idle host. On VSAT, half the devices of seed 77 still miss the target. Devices of a site do not yield their shared uplink to each other's documents.
-- Waiting costs no traffic, but still CPU: with 50,000 waiting files a sync takes 2.8 CPU s (0.4.0: 2.0 s on an idle machine), and a daemon shows an edit after 1.2 s.
-  `compute_wants` and the checkout visit every waiting file.
+- With the change feed, a sync beside 50,000 waiting files takes 0.3 CPU s, down from 2.8. Of that, 0.22 s list every want again after each refresh, with three queries each.
 - Files under 1 KiB compressed, and many small commits, still travel inside operations and cannot be overtaken.
 - `can_follow` and `disable_streams` serve only relays before 0.4.0, and can be deleted.

@@ -23,6 +23,8 @@ const TARGETS: &[(&str, Target)] = &[
     ("merge_texts", merging::fuzz_texts),
     ("payload", decoders::fuzz_payload),
     ("release", decoders::fuzz_release),
+    ("sealed_history", gannet_archive::fuzzing::fuzz_chunk),
+    ("sealed_pack", gannet_pack::fuzzing::fuzz_objects),
     ("segment", decoders::fuzz_segment),
     ("session", session::fuzz_session),
     ("session_messages", session::fuzz_messages),

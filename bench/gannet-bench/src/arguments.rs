@@ -110,6 +110,12 @@ pub struct RunArguments {
     /// Release every second extra block, so that the relay erases them during the run
     #[arg(long, requires = "extra_blocks")]
     pub release: bool,
+    /// Give the relay a bucket on SeaweedFS, with this delay per request, and a spool age of 5 s
+    #[arg(long, value_name = "MS")]
+    pub bucket_delay_ms: Option<u64>,
+    /// The probability that a request to that bucket meets a transient fault
+    #[arg(long, default_value_t = 0.0, requires = "bucket_delay_ms")]
+    pub bucket_fault_probability: f64,
 }
 
 #[derive(Args)]

@@ -85,6 +85,8 @@ fn run_on_one_host(global: &Arguments, arguments: &RunArguments) -> Result<usize
         extra_blocks: arguments
             .extra_blocks
             .map(|count| (count, arguments.release)),
+        bucket: (arguments.bucket_delay_ms)
+            .map(|delay_ms| (delay_ms, arguments.bucket_fault_probability)),
         remote: None,
     };
     let violation_count = run_and_report(global, &plan, &options)?;
@@ -112,6 +114,7 @@ fn run_host(global: &Arguments, arguments: &RunHostArguments) -> Result<usize> {
     });
     let options = RunOptions {
         gannet_path: find_gannet(global)?,
+        bucket: None,
         remote: Some(RemoteOptions {
             share: create_host_share(host, !mirrors.is_empty())?,
             relay_addresses: relay_addresses.collect(),

@@ -5,6 +5,8 @@
 //! move into the packs of 256 *shards*. See `docs/object-storage.md`.
 
 mod chunk;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod index;
 mod reader;
 mod restore;

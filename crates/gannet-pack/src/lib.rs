@@ -5,6 +5,8 @@
 mod authentication;
 mod catalog;
 mod error;
+#[cfg(fuzzing)]
+pub mod fuzzing;
 mod local;
 mod memory;
 mod pack;

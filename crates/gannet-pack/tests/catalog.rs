@@ -134,8 +134,8 @@ fn absent_or_outdated_state_file_requires_a_rebuild() {
     };
     assert!(connect().is_rebuilding());
     connect().finish_rebuild().unwrap();
-    let backup = std::fs::read(&path).unwrap();
     let catalog = connect();
+    let backup = std::fs::read(&path).unwrap();
     assert!(!catalog.is_rebuilding());
     add_pack(&catalog, 1);
     std::fs::write(&path, backup).unwrap();

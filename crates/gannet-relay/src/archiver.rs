@@ -117,12 +117,15 @@ impl Archiver {
         state.is_stopped
     }
 
-    /// Seals all operations that are stored now, and uploads them if there is a bucket.
-    pub fn flush(&self) -> Result<(), RelayError> {
-        self.run_with_priority(|| {
-            self.seal_locally(0)?;
-            (self.bucket.iter()).try_for_each(|bucket| self.seal_in_bucket(bucket))
-        })
+    /// Uploads all operations that are stored now, if there is a bucket.
+    pub fn upload_history(&self) -> Result<(), RelayError> {
+        let upload = |bucket: &Arc<Bucket>| self.run_with_priority(|| self.seal_in_bucket(bucket));
+        self.bucket.iter().try_for_each(upload)
+    }
+
+    /// Seals them into the local packs.
+    pub fn seal_history_locally(&self) -> Result<(), RelayError> {
+        self.run_with_priority(|| self.seal_locally(0))
     }
 
     /// Uploads the releases `ids` of `repository`, which are about to take effect, and that they do.

@@ -106,7 +106,6 @@ impl Relay {
         let mirror_plans = plan_mirrors(&config, &identity)?;
         let lock = lock_directory(directory)?;
         let bucket = Bucket::open(&config, &identity)?;
-        let is_rebuilding = (bucket.as_ref()).is_some_and(|bucket| bucket.catalog.is_rebuilding());
         let budget = MemoryBudget::new(config.memory_budget_bytes);
         let max_connection_count = (config.max_connection_count).unwrap_or(budget.connection_count);
         let limits = ConnectionLimits {
@@ -144,7 +143,6 @@ impl Relay {
             secret,
             chunk_cache_bytes,
         ));
-        let rebuild = Arc::new(RebuildQueue::new(is_rebuilding));
         let block_store = match BlockStore::open(directory, block_options.clone()) {
             // A migration of the index needs some space.
             Err(StoreError::DiskFull { .. }) => {
@@ -153,6 +151,11 @@ impl Relay {
             }
             result => result?,
         };
+        let is_rebuilding = match &bucket {
+            Some(bucket) => bucket.check_stores(&store, &block_store, config.should_repair)?,
+            None => false,
+        };
+        let rebuild = Arc::new(RebuildQueue::new(is_rebuilding));
         let sealer_options = SealerOptions {
             catalog: bucket.as_ref().map(|bucket| bucket.catalog.clone()),
             max_spool_age: config.max_spool_age,

@@ -85,9 +85,10 @@ impl Archiver {
                 }
             }
             // Operations go first: content without them would be of no use to a rebuild.
-            self.flush()?;
+            self.upload_history()?;
             self.upload_rules()?;
-            Ok(self.administration.accounting.sealer.flush()?)
+            self.administration.accounting.sealer.flush()?;
+            self.seal_history_locally()
         };
         for _ in 1..FLUSH_ATTEMPT_COUNT {
             match flush() {

@@ -22,14 +22,7 @@ const PERMISSION_HINT: &str = "Check that the credentials may get, put, list and
 
 /// Converts the error of a request for the object `key` in `storage`.
 pub(crate) fn convert_error(storage: &str, key: &str, error: Error) -> PackError {
-    let mut message = error.to_string();
-    // The innermost error has the cause of a failed connection.
-    let cause = std::iter::successors(error.source(), |error| (*error).source()).last();
-    if let Some(cause) = cause.map(ToString::to_string)
-        && !message.contains(&cause)
-    {
-        message = format!("{message}: {cause}");
-    }
+    let message = format_error(&error);
     // `object_store` exposes the response's body only in its message.
     let code = find_element(&message, "Code");
     let detail = code.map_or(message.replace('\n', " "), |code| {
@@ -51,6 +44,18 @@ pub(crate) fn convert_error(storage: &str, key: &str, error: Error) -> PackError
         _ => return PackError::Unavailable(format!("a request to {storage} failed: {detail}")),
     };
     PackError::Rejected(format!("{storage} refused a request: {detail}. {hint}"))
+}
+
+/// Adds the innermost error, which has the cause of a failed connection.
+pub(crate) fn format_error(error: &Error) -> String {
+    let mut message = error.to_string();
+    let cause = std::iter::successors(error.source(), |error| (*error).source()).last();
+    if let Some(cause) = cause.map(ToString::to_string)
+        && !message.contains(&cause)
+    {
+        message = format!("{message}: {cause}");
+    }
+    message
 }
 
 fn find_element<'a>(text: &'a str, name: &str) -> Option<&'a str> {

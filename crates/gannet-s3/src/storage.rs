@@ -15,7 +15,8 @@ use futures_channel::{mpsc, oneshot};
 use futures_util::{SinkExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
 use gannet_pack::{ByteStream, ObjectInfo, PackError, PackStorage, Version};
 use object_store::{
-    ClientOptions, GetOptions, ObjectStore, PutMode, PutPayload, RetryConfig, UpdateVersion,
+    ClientConfigKey, ClientOptions, GetOptions, ObjectStore, PutMode, PutPayload, RetryConfig,
+    UpdateVersion,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     path::Path,
     prefix::PrefixStore,
@@ -25,7 +26,10 @@ use tokio::{
     sync::watch,
 };
 
-use crate::{BucketUrl, error::convert_error};
+use crate::{
+    BucketUrl,
+    error::{convert_error, format_error},
+};
 
 /// The longest wait for a response or the next part of one, unless `AWS_TIMEOUT` is set.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -87,16 +91,29 @@ impl S3Storage {
                 && !value.is_empty()
                 && let Ok(key) = name.to_ascii_lowercase().parse()
             {
+                if value.contains(char::is_control) {
+                    return Err(describe(format!(
+                        "{name} has a line break or control character"
+                    )));
+                }
                 builder = builder.with_config(key, value);
             }
         }
         let endpoint = (builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint))
             .or_else(|| builder.get_config_value(&AmazonS3ConfigKey::Endpoint));
+        let has_key = builder
+            .get_config_value(&AmazonS3ConfigKey::AccessKeyId)
+            .is_some();
         let description = match endpoint {
             None => url.to_string(),
+            Some(endpoint) if endpoint.contains(['@', ' ']) => {
+                return Err(describe("AWS_ENDPOINT has a space or a user name".into()));
+            }
             Some(endpoint) if endpoint.starts_with("https://") => format!("{url} at {endpoint}"),
             Some(endpoint) if endpoint.starts_with("http://") => {
-                builder = builder.with_allow_http(true);
+                // A machine may have no certificates, which only a role's credentials would need.
+                let key = AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates);
+                builder = (builder.with_allow_http(true)).with_config(key, has_key.to_string());
                 format!("{url} at {endpoint}")
             }
             Some(endpoint) => {
@@ -105,9 +122,6 @@ impl S3Storage {
                 )));
             }
         };
-        let has_key = builder
-            .get_config_value(&AmazonS3ConfigKey::AccessKeyId)
-            .is_some();
         let store = (builder.with_bucket_name(&url.bucket))
             .with_retry(RetryConfig {
                 max_retries: MAX_RETRY_COUNT,
@@ -115,7 +129,7 @@ impl S3Storage {
                 ..RetryConfig::default()
             })
             .build()
-            .map_err(|error| describe(error.to_string()))?;
+            .map_err(|error| describe(format_error(&error)))?;
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let runtime = Builder::new_multi_thread()
             .worker_threads(core_count.min(MAX_THREAD_COUNT))

@@ -12,8 +12,7 @@ use gannet_bucket::{Fault, TestBucket, format_url};
 
 /// Starts an S3 server on loopback, runs a command, and prints the counts of its requests.
 ///
-/// The command gets AWS_ENDPOINT and credentials, and the bucket's URL in GANNET_TEST_BUCKET, below which
-/// gannet-bench and gannet-check give each relay a prefix.
+/// The command gets AWS_ENDPOINT and credentials, and the bucket's URL in GANNET_TEST_BUCKET.
 #[derive(Parser)]
 struct Arguments {
     /// The directory in which the objects are kept

@@ -92,6 +92,13 @@ fn probe_names_the_cause_of_each_wrong_setting() {
         (url, ("AWS_SECRET_ACCESS_KEY", "x"), None, "AWS_SECRET"),
         (url, ("AWS_ENDPOINT", "127.0.0.1:1"), None, "starts with"),
         (url, ("AWS_ENDPOINT", "http://127.0.0.1:1"), None, "refused"),
+        (
+            url,
+            ("AWS_ENDPOINT", "http://a:b@127.0.0.1:1"),
+            None,
+            "user",
+        ),
+        (url, ("AWS_ACCESS_KEY_ID", "a\nb"), None, "line break"),
         (url, ("AWS_TIMEOUT", "soon"), None, "AWS_TIMEOUT"),
         (url, ("AWS_TIMEOUT", "50ms"), Some(Fault::Timeout), "50ms"),
         ("s3://absent", region, None, "refused a request"),

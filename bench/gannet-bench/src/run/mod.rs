@@ -74,6 +74,8 @@ pub struct RunOptions {
     pub stop_after_files: bool,
     /// The blocks of a further repository on the relay, and whether half of them are released.
     pub extra_blocks: Option<(u64, bool)>,
+    /// The delay in milliseconds, and the probability of a fault, of each request to the relay's bucket.
+    pub bucket: Option<(u64, f64)>,
     /// This host's part in a run on several hosts; `None` runs everything here.
     pub remote: Option<RemoteOptions>,
 }

@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use gannet_bucket::{Fault, TestBucket, format_url};
 use gannet_transport::url::RemoteUrl;
 
 use super::{Run, double::RelayFaults};
@@ -40,6 +41,7 @@ pub struct LocalRelay {
     down_count: usize,
     /// The indexes of the active faults that the test double applies.
     double_fault_indexes: Vec<usize>,
+    bucket: Option<TestBucket>,
 }
 
 /// Returns the command that runs `program` as the relay of `layout` with the identity at `identity_path`.
@@ -63,7 +65,10 @@ impl LocalRelay {
     /// Starts the relay on `cores`, with none of its files in the page cache.
     pub fn start(run: &Run, cores: &[usize]) -> Result<Self> {
         evict_from_page_cache(&run.options.layout.get_relay_directory())?;
-        let (server, metrics_address) = start_server(run, cores, 0)?;
+        let bucket = (run.options.bucket)
+            .map(|settings| start_bucket(run, settings))
+            .transpose()?;
+        let (server, metrics_address) = start_server(run, cores, 0, bucket.as_ref())?;
         Ok(Self {
             url: server.url.clone(),
             start_times_ms: vec![round_figure(server.start_time.as_secs_f64() * 1000.0)],
@@ -74,6 +79,7 @@ impl LocalRelay {
             earlier_usage: Usage::default(),
             down_count: 0,
             double_fault_indexes: Vec::new(),
+            bucket,
         })
     }
 
@@ -96,6 +102,7 @@ impl LocalRelay {
                 .map(|server| server.process.sample_usage())
                 .unwrap_or_default(),
         );
+        (self.bucket.iter()).for_each(|bucket| eprintln!("{:?}", bucket.proxy.get_counts()));
         let limit_mib = run.plan.workload.relay_memory_mib;
         if usage.peak_rss_bytes > limit_mib << 20 {
             run.violations.add(format!(
@@ -178,7 +185,8 @@ impl LocalRelay {
         if self.down_count > 0 {
             return Ok(());
         }
-        let (server, metrics_address) = start_server(run, &self.cores, self.url.port)?;
+        let (server, metrics_address) =
+            start_server(run, &self.cores, self.url.port, self.bucket.as_ref())?;
         (self.metrics_address, self.initial_metrics) = (metrics_address, String::new());
         self.start_times_ms
             .push(round_figure(server.start_time.as_secs_f64() * 1000.0));
@@ -220,6 +228,24 @@ impl LocalRelay {
     }
 }
 
+/// The bucket must start in the run's network namespace.
+fn start_bucket(run: &Run, (delay_ms, fault_probability): (u64, f64)) -> Result<TestBucket> {
+    anyhow::ensure!(
+        !needs_double(run),
+        "a relay that withholds or corrupts has no bucket"
+    );
+    anyhow::ensure!(
+        (0.0..=1.0).contains(&fault_probability),
+        "--bucket-fault-probability is {fault_probability}, expected 0 to 1"
+    );
+    let bucket = TestBucket::start(&run.options.layout.get_data_directory());
+    let bucket = bucket.context("--bucket-delay-ms needs SeaweedFS")?;
+    let seed = run.plan.workload.seed;
+    bucket.proxy.set_delay(Duration::from_millis(delay_ms));
+    (bucket.proxy).set_random_faults(seed, fault_probability, &Fault::TRANSIENT);
+    Ok(bucket)
+}
+
 fn needs_double(run: &Run) -> bool {
     run.plan
         .workload
@@ -228,7 +254,12 @@ fn needs_double(run: &Run) -> bool {
 
 /// Starts the relay on `port`, or on a free one if it is 0, and opens its store for observation.
 /// Also returns the address of its metrics.
-fn start_server(run: &Run, cores: &[usize], port: u16) -> Result<(Server, SocketAddr)> {
+fn start_server(
+    run: &Run,
+    cores: &[usize],
+    port: u16,
+    bucket: Option<&TestBucket>,
+) -> Result<(Server, SocketAddr)> {
     let layout = &run.options.layout;
     let program = if needs_double(run) {
         std::env::current_exe()?
@@ -254,14 +285,9 @@ fn start_server(run: &Run, cores: &[usize], port: u16) -> Result<(Server, Socket
     let metrics_address = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
     if !needs_double(run) {
         command.args(["--metrics", &metrics_address.to_string()]);
-        // `gannet-bucket` sets it.
-        if let Ok(url) = std::env::var("GANNET_TEST_BUCKET") {
-            command.args([
-                "--object-store",
-                &format!("{url}/relay"),
-                "--spool-age",
-                "5s",
-            ]);
+        if let Some(bucket) = bucket {
+            command.args(["--object-store", &format_url("relay"), "--spool-age", "5s"]);
+            command.envs(bucket.list_variables());
         }
     }
     let server = Server::start(&mut command, cores, &layout.get_log_path("relay"))?;

@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 
 use tracing::level_filters::LevelFilter;
+use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
 use super::escape::{escape_json, escape_text};
 
@@ -12,10 +13,22 @@ pub fn start_logging(level: LevelFilter, is_json: bool) {
         .with_max_level(level)
         .with_target(false)
         .with_writer(move || EventWriter { is_json });
-    if is_json {
-        builder.json().flatten_event(true).init();
+    // It logs each retry of a request. The relay logs when the bucket starts to fail, and when it recovers.
+    let retry_level = if level > LevelFilter::INFO {
+        level
     } else {
-        builder.init();
+        LevelFilter::WARN
+    };
+    let targets = (Targets::new().with_default(level)).with_target("object_store", retry_level);
+    if is_json {
+        builder
+            .json()
+            .flatten_event(true)
+            .finish()
+            .with(targets)
+            .init();
+    } else {
+        builder.finish().with(targets).init();
     }
 }
 

@@ -23,7 +23,7 @@ use parking_lot::{Mutex, MutexGuard};
 use self::{
     head::{Head, Rows, get_row_key},
     state_file::LocalState,
-    writer::HeadWriter,
+    writer::{HeadWriter, SHARD_NUMBER_COUNT},
 };
 use crate::{
     ByteStream, MAX_PACK_BYTES, PackBuilder, PackError, PackInfo, PackStorage, Trailer,
@@ -82,11 +82,6 @@ impl Catalog {
         self.lock_state().map(drop)
     }
 
-    /// Returns whether the state file is from an earlier connection.
-    pub fn has_connected_before(&self) -> bool {
-        self.local.lock().generation > 0
-    }
-
     /// Returns whether a request has shown that another writer has taken over.
     pub fn is_fenced(&self) -> bool {
         self.state.lock().is_fenced
@@ -97,11 +92,25 @@ impl Catalog {
         self.local.lock().is_rebuilding
     }
 
+    /// Records that the local indexes may lack packs.
+    pub fn begin_rebuild(&self) -> Result<(), PackError> {
+        self.set_rebuilding(true)
+    }
+
     /// Records that the local indexes agree with the catalog.
     pub fn finish_rebuild(&self) -> Result<(), PackError> {
+        self.set_rebuilding(false)
+    }
+
+    fn set_rebuilding(&self, is_rebuilding: bool) -> Result<(), PackError> {
         let mut local = self.local.lock();
-        local.is_rebuilding = false;
-        local.save(&self.state_path, &self.secret)
+        let changed = LocalState {
+            is_rebuilding,
+            ..*local
+        };
+        changed.save(&self.state_path, &self.secret)?;
+        *local = changed;
+        Ok(())
     }
 
     /// Uploads a pack. It counts once it is committed, and is otherwise deleted after the next start.
@@ -109,7 +118,8 @@ impl Catalog {
         let number = loop {
             let revision = {
                 let mut state = self.lock_state()?;
-                match state.free_numbers.pop_first() {
+                let has_number = state.free_numbers.len() > SHARD_NUMBER_COUNT;
+                match has_number.then(|| state.free_numbers.pop_first()).flatten() {
                     Some(number) => break number,
                     None => state.increment_revision(),
                 }

@@ -14,8 +14,10 @@ const HEAD_KEY: &str = "catalog";
 /// The first bytes of the head, which the format version and the secret's fingerprint follow.
 const MAGIC: [u8; 3] = *b"GNC";
 const FORMAT_VERSION: u8 = b'1';
-/// The uploads that can start between two writes of the head.
-const RESERVED_NUMBER_COUNT: usize = 512;
+/// The uploads that can start between two writes of the head. The next start deletes the keys of all unused numbers.
+const RESERVED_NUMBER_COUNT: usize = 48;
+/// The reserved numbers that only shards may take.
+pub(super) const SHARD_NUMBER_COUNT: usize = 16;
 /// The changes that the head holds, in about 90 kB. Beyond them, a shard is rewritten for about 16 changes.
 const MAX_CHANGE_COUNT: usize = 2048;
 /// The conditional puts of one call.
@@ -80,8 +82,8 @@ impl Catalog {
             self.state.lock().is_fenced = true;
             return Err(self.describe_fence());
         }
-        // A crash leaves the state file one generation behind. An older one is from a backup.
-        let is_outdated = head.generation > local.generation + 1 && head.session != self.session;
+        // The state file is from a backup, or a crash followed a write. The two cannot be told apart.
+        let is_outdated = head.generation > local.generation && head.session != self.session;
         if local.generation == 0 || is_outdated {
             (local.catalog_id, local.is_rebuilding) = (head.id, true);
             local.save(&self.state_path, &self.secret)?;

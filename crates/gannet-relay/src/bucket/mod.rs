@@ -9,7 +9,7 @@ use gannet_archive::{Archive, ArchiveError};
 use gannet_core::{RepositoryId, StorageError};
 use gannet_pack::{Catalog, PackError};
 use gannet_s3::S3Storage;
-use gannet_store::{Store, filesystem::replace_file};
+use gannet_store::{BlockStore, Store, blocks::sealed::BUCKET_VOLUME, filesystem::replace_file};
 use parking_lot::Mutex;
 pub use rebuild::{Rebuild, RebuildQueue, RebuildThread};
 
@@ -92,6 +92,25 @@ impl Bucket {
             catalog,
             stored_settings: Mutex::default(),
         })))
+    }
+
+    /// Begins a rebuild if the local stores may lack what the bucket has, and returns whether one is due.
+    pub fn check_stores(
+        &self,
+        history: &Store,
+        blocks: &BlockStore,
+        is_repaired: bool,
+    ) -> Result<bool, RelayError> {
+        let is_empty = history.get_change_counter()? == 0;
+        if is_repaired || is_empty || !blocks.is_volume_loaded(BUCKET_VOLUME)? {
+            self.catalog.begin_rebuild()?;
+        }
+        let is_in_bucket = |(_, volume, _): &(_, i64, _)| *volume == BUCKET_VOLUME;
+        if self.catalog.is_rebuilding() && blocks.list_sealed_usage()?.iter().any(is_in_bucket) {
+            // A device checks its acknowledgements when it connects, before the rebuild finds a loss.
+            blocks.expire_revisions()?;
+        }
+        Ok(self.catalog.is_rebuilding())
     }
 
     /// Adds the sealed operations of `repository` that `store` lacks.

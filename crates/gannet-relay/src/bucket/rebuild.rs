@@ -21,10 +21,10 @@ use tokio::sync::Notify;
 use super::Bucket;
 use crate::{RelayError, administration::Administration, collector::Eraser};
 
-/// The repositories that are restored at once. Each has up to 16 requests open.
-const WORKER_COUNT: usize = 24;
+/// The repositories that are restored at once.
+const WORKER_COUNT: usize = 32;
 /// The workers that also restore repositories which nobody waits for.
-const BACKGROUND_WORKER_COUNT: usize = 8;
+const BACKGROUND_WORKER_COUNT: usize = 16;
 /// The bound on the requests that wait. Any key can make them, and a refused device asks again.
 const MAX_REQUEST_COUNT: usize = 4096;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -206,7 +206,11 @@ impl Rebuild {
             }
         });
         let is_complete = self.queue.state.lock().is_complete();
-        if is_complete && self.repeat_until_success(|| Ok(catalog.finish_rebuild()?)) {
+        let finish = || {
+            self.eraser.blocks.mark_volume_loaded(BUCKET_VOLUME)?;
+            Ok(catalog.finish_rebuild()?)
+        };
+        if is_complete && self.repeat_until_success(finish) {
             self.queue.complete_job(Job::Finish, BTreeMap::new());
             tracing::info!(elapsed = ?start_time.elapsed(), "all repositories in the bucket are served");
         }
@@ -279,6 +283,7 @@ impl Rebuild {
             let ids = self.bucket.read_releases(&repository)?;
             accounting.blocks.expire_releases(&repository, &ids)?;
         }
+        self.eraser.service.check_damage();
         self.eraser.apply_releases(&repository, &|| !is_stopped())?;
         Ok(())
     }

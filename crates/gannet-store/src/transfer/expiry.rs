@@ -1,10 +1,20 @@
-//! Restores the knowledge that releases have outlasted their grace period.
+//! What a relay expires when it is rebuilt from its bucket.
 
 use gannet_core::{OperationId, RepositoryId};
 
 use crate::{BlockStore, StoreError};
 
 impl BlockStore {
+    /// Makes every issued revision unknown, so that all acknowledgements of this store expire.
+    pub fn expire_revisions(&self) -> Result<(), StoreError> {
+        self.get_index().write(|connection| {
+            Ok(connection.execute_batch(
+                "DELETE FROM root_cursors;
+                INSERT INTO root_cursors SELECT sequence, random() FROM transfer_counters;",
+            )?)
+        })
+    }
+
     /// Registers the releases `ids` as older than any grace period.
     pub fn expire_releases(
         &self,

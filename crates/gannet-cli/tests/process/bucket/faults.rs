@@ -77,9 +77,14 @@ fn flush_during_an_outage_is_incomplete_and_a_lost_bucket_can_be_replaced() {
     assert!(report["spool"]["unuploaded_operation_bytes"].as_u64() > Some(0));
     relay.kill();
     fs::remove_file(relay.data_directory.join("bucket.state")).unwrap();
+    // The device connects before the relay has found the loss.
+    fixture
+        .bucket
+        .proxy
+        .set_delay(std::time::Duration::from_millis(100));
     relay.restart();
     run_until_complete(&alice, &["sync"]);
-    assert!(relay.read_metric("received_block_bytes_total") < 1_700_000);
+    assert!((1_500_000..1_700_000).contains(&relay.read_metric("received_block_bytes_total")));
     flush_spool(&relay);
     relay.wipe();
     run_until_complete(&bob, &["sync"]);

@@ -164,6 +164,37 @@ fn restored_backup_catches_up_with_the_bucket() {
 }
 
 #[test]
+fn lost_index_or_log_is_restored_from_the_bucket() {
+    let Some(fixture) = Fixture::start() else {
+        return;
+    };
+    let mut relay = fixture.start_relay("relay", &[]);
+    let [alice, bob] = fixture.environment.create_team(&relay, ["alice", "bob"]);
+    for (seed, prefix) in (1..).zip(["blocks.sqlite", "history."]) {
+        save_files(&alice, seed);
+        alice.run_ok(&["sync"]);
+        flush_spool(&relay);
+        relay.stop();
+        for path in list_files(&relay.data_directory) {
+            if path
+                .file_name()
+                .unwrap()
+                .to_str()
+                .unwrap()
+                .starts_with(prefix)
+            {
+                fs::remove_file(path).unwrap();
+            }
+        }
+        fixture.bucket.proxy.set_delay(Duration::from_millis(100));
+        relay.restart();
+        run_until_complete(&bob, &["sync"]);
+        assert_converged(&[&alice, &bob]);
+        assert_eq!(relay.read_metric("received_block_bytes_total"), 0);
+    }
+}
+
+#[test]
 fn relay_of_0_4_0_moves_into_a_bucket_while_it_serves() {
     let program = env::var("GANNET_0_4_0").unwrap_or_else(|_| "gannet-0.4.0".into());
     let Some(fixture) =

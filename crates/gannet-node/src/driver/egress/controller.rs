@@ -47,6 +47,7 @@ pub(super) struct RateController {
     peak_rate: f64,
     /// A loss that no limit has removed.
     unrelated_loss_fraction: f64,
+    was_lossy: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -85,7 +86,10 @@ impl RateController {
         self.unrelated_loss_fraction *= PEAK_DECAY;
         let is_lossy = sample.site_count >= MIN_SITE_COUNT
             && sample.loss_fraction > LOSS_THRESHOLD + 2.0 * self.unrelated_loss_fraction;
+        let was_lossy = std::mem::replace(&mut self.was_lossy, is_lossy);
         self.phase = match self.phase {
+            // After a stall of the relay, every connection sends its tail again, once.
+            Phase::Unlimited if !was_lossy => Phase::Unlimited,
             Phase::Draining { .. } if !is_lossy => Phase::Cruising {
                 demand_count: 0,
                 idle_count: 0,
@@ -103,7 +107,8 @@ impl RateController {
                 }
             }
             _ if is_lossy && rate >= MIN_CAPACITY.max(MIN_PEAK_FRACTION * self.peak_rate) => {
-                self.previous_capacity = self.capacity;
+                // Under a steady load, two false alarms would agree too.
+                self.previous_capacity = self.get_limit().map_or(0.0, |_| self.capacity);
                 self.capacity = rate.max(sample.delivery_rate);
                 Phase::Draining { sample_count: 0 }
             }
@@ -175,6 +180,25 @@ mod tests {
         let controller = &mut RateController::default();
         let [rate, _] = simulate_link(controller, [250e6, 50e6, 0.1], 2400);
         assert!(rate > 0.99 * 50e6, "{rate}");
+    }
+
+    #[test]
+    fn single_lossy_sample_sets_no_limit() {
+        let controller = &mut RateController::default();
+        simulate_link(controller, [250e6, 100e6, 0.0], 10);
+        simulate_link(controller, [250e6, 100e6, 0.3], 1);
+        assert_eq!(controller.get_limit(), None);
+    }
+
+    #[test]
+    fn repeated_false_alarms_confirm_no_capacity() {
+        let controller = &mut RateController::default();
+        for _ in 0..2 {
+            simulate_link(controller, [1000e6, 100e6, 0.0], 200);
+            simulate_link(controller, [1000e6, 100e6, 0.1], 2);
+        }
+        simulate_link(controller, [1000e6, 200e6, 0.0], 20);
+        assert!(controller.get_limit() > Some(200e6));
     }
 
     #[test]

@@ -218,8 +218,8 @@ impl State {
                 let [delivered, sent, lost] =
                     [0, 1, 2].map(|index| totals[direction][index] - previous[direction][index]);
                 *delivered_bytes += delivered;
-                // The kernel does not report the losses of TCP.
-                if sent >= MIN_BULK_BYTES as u64 && !sender.has_own_socket {
+                // The kernel does not report the losses of TCP. A link that is cut loses everything, whatever the relay's does.
+                if sent >= MIN_BULK_BYTES as u64 && delivered > 0 && !sender.has_own_socket {
                     let site = sites.entry(sender.site).or_default();
                     *site = [site[0] + sent, site[1] + lost];
                 }

@@ -221,7 +221,7 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
                     }
                 }
                 true = wait_for_send_capacity(&self.sender, &self.status), if worker.may_have_output => return Ok(()),
-                () = sleep_until(self.next_check_time) => {}
+                () = sleep_until(self.next_check_time), if expectation != Expectation::Nothing => {}
             }
         }
     }

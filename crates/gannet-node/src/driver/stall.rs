@@ -54,7 +54,7 @@ impl StallDetector {
         }
     }
 
-    /// Takes the current totals. Call it after each step, and at least once per idle timeout.
+    /// Takes the current totals. Call it after each step, and at least once per idle timeout while something is expected.
     pub(super) fn check(
         &mut self,
         now: Instant,

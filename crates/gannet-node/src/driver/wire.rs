@@ -250,6 +250,7 @@ impl Wire {
         status.timing.get_or_init(|| connection.get_timing());
         let [upload_throttle, download_throttle] =
             (self.throttle_clocks).map(|clocks| Throttle::new(clocks, connection.get_peer_key()));
+        let is_relay = self.egress.is_some();
         let egress = self.egress.map(|egress| egress.open_account(&connection));
         let (mut reader, mut writer) = connection.into_split();
         let (result, reason) = {
@@ -271,7 +272,7 @@ impl Wire {
                     }
                 }
                 reason = &mut self.close => Ok(reason.ok()),
-                error = detect_silence(&counters, status) => Err(error),
+                error = detect_silence(&counters, status, is_relay) => Err(error),
             };
             match error {
                 Ok(reason) => (Ok(()), reason),
@@ -397,7 +398,14 @@ impl WireStatus {
         }
     }
 
+    fn has_transport_keepalives(&self) -> bool {
+        (self.timing.get()).is_some_and(|timing| timing.has_keepalives())
+    }
+
     async fn wait_for_keepalive_time(&self) {
+        if self.has_transport_keepalives() {
+            return pending().await;
+        }
         match self.keepalive_interval.get() {
             Some(interval) => sleep(*interval).await,
             None => {
@@ -405,11 +413,7 @@ impl WireStatus {
                 sleep(self.keepalive_interval.get().copied().unwrap_or_default()).await;
             }
         }
-        if self
-            .timing
-            .get()
-            .is_some_and(|timing| timing.has_keepalives())
-        {
+        if self.has_transport_keepalives() {
             pending().await
         }
     }
@@ -703,11 +707,19 @@ async fn write_and_flush(writer: &mut ConnectionWriter, bytes: &[u8]) -> std::io
 }
 
 /// Counts socket bytes, so that a slow link that has not completed a record is not taken for silence.
-async fn detect_silence(counters: &ByteCounters, status: &WireStatus) -> ConnectionError {
+async fn detect_silence(
+    counters: &ByteCounters,
+    status: &WireStatus,
+    is_relay: bool,
+) -> ConnectionError {
     let (mut previous_bytes, mut silence) = (counters.get_bytes_received(), Duration::ZERO);
     loop {
         // Intervals are counted, so that a pause of this process is not taken for silence.
-        let interval = gannet_transport::get_delay_until_tick(status.get_keepalive_request());
+        let interval = match status.get_silence_timeout().filter(|_| is_relay) {
+            // On a shared tick, the checks of 100,000 connections would delay every sync for tens of milliseconds.
+            Some(timeout) => timeout / KEEPALIVES_PER_TIMEOUT,
+            None => gannet_transport::get_delay_until_tick(status.get_keepalive_request()),
+        };
         sleep(interval).await;
         let bytes = counters.get_bytes_received();
         let is_silent = bytes == previous_bytes && status.is_reading.load(Relaxed);

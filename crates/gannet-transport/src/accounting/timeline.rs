@@ -235,7 +235,12 @@ impl State {
             new = new.start.min(old.start)..new.end.max(old.end);
             start_index -= 1;
         }
-        intervals.splice(start_index..end_index, [new]);
+        match end_index - start_index {
+            0 if intervals.capacity() == 0 => *intervals = vec![new],
+            0 => intervals.insert(start_index, new),
+            1 => intervals[start_index] = new,
+            _ => drop(intervals.splice(start_index..end_index, [new])),
+        }
     }
 
     /// The order of the parts within the job is not measured.
@@ -294,7 +299,7 @@ impl State {
         self.settled_time = self.settled_time.max(time);
         for track in &mut self.tracks {
             track.intervals.retain(|interval| interval.end > time);
-            track.intervals.shrink_to_fit();
+            track.intervals.shrink_to(1);
         }
         times
     }

@@ -9,7 +9,7 @@ use std::{
     future::poll_fn,
     sync::{Arc, Weak},
     task::{Poll, Waker},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use gannet_core::PeerKey;
@@ -24,6 +24,11 @@ const TURN_NS: u64 = 500_000;
 const MAX_CHARGE_NS: u64 = 1_000_000;
 /// The time that a sync of a few hundred kB takes.
 const SMALL_SERVICE_NS: u64 = 5_000_000;
+/// The longest waits for a turn beyond which the thread is overloaded. Beyond the first, small syncs
+/// are no longer quick. Beyond the second, the acknowledgements of transfers come so late that those stall.
+const MAX_WAITS: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(4)];
+/// With fewer waiting accounts, a long wait shows only that the thread was paused.
+const MIN_OVERLOAD_ACCOUNT_COUNT: usize = 64;
 
 tokio::task_local! {
     static CURRENT_ACCOUNT: CpuAccount;
@@ -68,6 +73,17 @@ impl FairQueue {
         let has_changed = queue.has_changed.clone();
         tokio::spawn(grant_turns(Arc::downgrade(&queue), has_changed));
         Self(queue)
+    }
+
+    /// Returns whether further peers would only keep the present ones from finishing.
+    pub fn is_overloaded(&self) -> bool {
+        let waiting = self.0.waiting.lock();
+        let waits = waiting.get_longest_waits(Instant::now());
+        waiting.len() >= MIN_OVERLOAD_ACCOUNT_COUNT
+            && waits
+                .iter()
+                .zip(&MAX_WAITS)
+                .any(|(wait, limit)| wait > limit)
     }
 
     /// Returns the account that all connections of `key` share.
@@ -243,6 +259,40 @@ mod tests {
         }
         // In arrival order, each of the five tasks would follow 20 polls.
         assert!(poll_count.load(Relaxed) - initial_count <= 30);
+    }
+
+    #[tokio::test]
+    async fn queue_is_overloaded_only_while_many_wait_long() {
+        let (queue, now) = (FairQueue::start(), Instant::now());
+        let add_waiters = |count, amount, wait: Duration| {
+            for _ in 0..count {
+                let account = queue.get_account(PeerKey([0; 32])).0.unwrap();
+                let mut service = Service::default();
+                service.amount = amount;
+                queue
+                    .0
+                    .waiting
+                    .lock()
+                    .push(&mut service, now - wait, account);
+            }
+        };
+        add_waiters(
+            MIN_OVERLOAD_ACCOUNT_COUNT,
+            SMALL_SERVICE_NS,
+            2 * MAX_WAITS[0],
+        );
+        assert!(!queue.is_overloaded());
+        add_waiters(1, 0, 2 * MAX_WAITS[0]);
+        assert!(queue.is_overloaded());
+        while queue.0.waiting.lock().pop().is_some() {}
+        add_waiters(
+            MIN_OVERLOAD_ACCOUNT_COUNT - 1,
+            SMALL_SERVICE_NS,
+            2 * MAX_WAITS[1],
+        );
+        assert!(!queue.is_overloaded());
+        add_waiters(1, SMALL_SERVICE_NS, Duration::ZERO);
+        assert!(queue.is_overloaded());
     }
 
     #[tokio::test]

@@ -170,6 +170,11 @@ impl Listener {
         self.fair_queue.get_account(key)
     }
 
+    /// Returns whether the accounts of this listener's runtime wait so long that new peers should be refused.
+    pub fn is_overloaded(&self) -> bool {
+        self.fair_queue.is_overloaded()
+    }
+
     /// Waits for the next authenticated connection. Cancelling the wait loses none.
     pub async fn accept(&mut self) -> Connection {
         match self.connections.recv().await {

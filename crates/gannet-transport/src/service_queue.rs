@@ -20,8 +20,8 @@ const HALF_LIFE: Duration = Duration::from_secs(2);
 pub struct ServiceQueue<T> {
     /// By rank and arrival number.
     items: BTreeMap<(Rank, u64), T>,
-    /// The rank of each item, by arrival number.
-    arrivals: BTreeMap<u64, Rank>,
+    /// The rank and the arrival time of each item, by arrival number: of those in the first level, and of the others.
+    arrivals: [BTreeMap<u64, (Rank, Instant)>; 2],
     arrival_count: u64,
     turn_count: u64,
     small_amount: u64,
@@ -45,7 +45,7 @@ impl<T> ServiceQueue<T> {
     pub fn new(small_amount: u64) -> Self {
         Self {
             items: BTreeMap::new(),
-            arrivals: BTreeMap::new(),
+            arrivals: Default::default(),
             arrival_count: 0,
             turn_count: 0,
             small_amount,
@@ -55,6 +55,19 @@ impl<T> ServiceQueue<T> {
     /// Returns whether nothing waits.
     pub fn is_empty(&self) -> bool {
         self.items.is_empty()
+    }
+
+    /// Returns the number of waiting items.
+    pub fn len(&self) -> usize {
+        self.items.len()
+    }
+
+    /// Returns the longest wait until `now` of an item in the first level, and of one in a later level.
+    pub fn get_longest_waits(&self, now: Instant) -> [Duration; 2] {
+        self.arrivals.each_ref().map(|arrivals| {
+            let oldest = arrivals.first_key_value();
+            oldest.map_or(Duration::ZERO, |(_, (_, time))| now.duration_since(*time))
+        })
     }
 
     /// Adds `item` for the owner of `service`, which decays by the time from its latest turn to `now`.
@@ -70,7 +83,7 @@ impl<T> ServiceQueue<T> {
             }
         };
         self.items.insert((rank, self.arrival_count), item);
-        self.arrivals.insert(self.arrival_count, rank);
+        self.arrivals[usize::from(rank.0 > 0)].insert(self.arrival_count, (rank, now));
         self.arrival_count += 1;
     }
 
@@ -79,10 +92,11 @@ impl<T> ServiceQueue<T> {
         let mut key = *self.items.first_key_value()?.0;
         self.turn_count += 1;
         if self.turn_count.is_multiple_of(OLDEST_TURN_PERIOD) {
-            let (number, rank) = self.arrivals.first_key_value()?;
+            let oldest = self.arrivals.iter().filter_map(BTreeMap::first_key_value);
+            let (number, (rank, _)) = oldest.min_by_key(|(number, _)| **number)?;
             key = (*rank, *number);
         }
-        self.arrivals.remove(&key.1);
+        self.arrivals[usize::from(key.0.0 > 0)].remove(&key.1);
         self.items.remove(&key)
     }
 }

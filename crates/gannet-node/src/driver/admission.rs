@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap, hash_map::Entry},
+    ops::RangeInclusive,
     time::Duration,
 };
 
@@ -23,6 +24,17 @@ pub const MAX_CONNECTIONS_PER_KEY: usize = 64;
 pub const CONFIRMATION_GRACE_PERIOD: Duration = Duration::from_secs(3);
 /// The most unconfirmed connections of one key that have that protection against the same key.
 const MAX_PROTECTED_PER_KEY: usize = 16;
+
+/// The delays that a refused initiator is told. It waits for one to two times that.
+const RETRY_DELAYS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(30);
+/// The spacing of the retries that one thread asks for. Each costs it a handshake, so they take about 5% of its time.
+const RETRY_SPACING: Duration = Duration::from_millis(10);
+
+/// Spreads the retries of refused initiators, so that the more are refused, the later each returns.
+#[derive(Default)]
+pub(super) struct RetrySchedule {
+    last_retry_time: Option<Instant>,
+}
 
 /// The most connections that a server serves at once.
 #[derive(Clone, Copy, Debug)]
@@ -72,6 +84,18 @@ struct Row {
     confirmation: Confirmation,
     admission_time: Instant,
     _removal: oneshot::Sender<()>,
+}
+
+impl RetrySchedule {
+    /// Returns the delay for an initiator that is refused at `now`.
+    pub(super) fn assign_delay(&mut self, now: Instant) -> Duration {
+        let next_time = self
+            .last_retry_time
+            .map_or(now, |time| time + RETRY_SPACING);
+        let delay = (next_time - now).clamp(*RETRY_DELAYS.start(), *RETRY_DELAYS.end());
+        self.last_retry_time = Some(now + delay);
+        delay
+    }
 }
 
 impl Admission {
@@ -240,5 +264,14 @@ mod tests {
         assert!(admit(3, true).is_some());
         assert_eq!(tcp.removal.try_recv(), Err(TryRecvError::Closed));
         assert_eq!(udp.removal.try_recv(), Err(TryRecvError::Empty));
+    }
+
+    #[test]
+    fn retry_delay_grows_with_the_refusals_and_returns_to_its_minimum() {
+        let (mut schedule, now) = (RetrySchedule::default(), Instant::now());
+        let delays = Vec::from_iter((0..4000).map(|_| schedule.assign_delay(now).as_secs_f64()));
+        assert_eq!([delays[0], delays[100], delays[3999]], [1.0, 2.0, 30.0]);
+        let later = now + Duration::from_secs(60);
+        assert_eq!(schedule.assign_delay(later), Duration::from_secs(1));
     }
 }

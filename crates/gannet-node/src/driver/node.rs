@@ -53,7 +53,7 @@ pub enum Measurement<'a> {
     ExchangeFailed(&'a ExchangeError),
     /// An accepted connection ended with an error.
     ConnectionFailed(&'a ConnectionError),
-    /// A connection was turned away at the connection limit.
+    /// A connection was refused at the connection limit, or because its thread was overloaded.
     Overloaded,
     /// A followed remote and this node both hold a change, this long after it was announced.
     Replicated(Duration),

@@ -22,7 +22,7 @@ use tokio::{
 use super::{
     BlockLane, Capabilities, CloseReason, ConnectionError, ConnectionOptions, Hello, Measurement,
     Node, Peer, Wire, WireEndpoints,
-    admission::{Admission, ConnectionLimits, ConnectionPermit},
+    admission::{Admission, ConnectionLimits, ConnectionPermit, RetrySchedule},
     push_priority::PushCounts,
     refuse_connection,
     runner::SessionRunner,
@@ -35,7 +35,7 @@ use gannet_transport::{Connection, CpuAccount, Listener, TimeCause, Timeline};
 
 /// The most refusals that are being delivered. Further connections are closed without a reason.
 const MAX_PENDING_REFUSALS: usize = 1024;
-/// What a refused initiator is told.
+/// What the initiator of a replaced connection is told.
 pub(super) const OVERLOADED: CloseReason = CloseReason::Overloaded {
     retry_delay: Duration::from_secs(1),
 };
@@ -133,7 +133,7 @@ impl<A: Authorizer> Server<A> {
     pub async fn run(self: Arc<Self>, mut listener: Listener, shutdown: impl Future<Output = ()>) {
         let (stop_sender, stop_receiver) = watch::channel(false);
         let (mut connections, mut refusals) = (JoinSet::new(), JoinSet::new());
-        let mut shutdown = pin!(shutdown);
+        let (mut shutdown, mut retries) = (pin!(shutdown), RetrySchedule::default());
         loop {
             tokio::select! {
                 biased;
@@ -145,15 +145,17 @@ impl<A: Authorizer> Server<A> {
                         continue;
                     }
                     let (key, confirmation) = (connection.get_peer_key(), connection.get_confirmation());
-                    if let Some(permit) = self.admission.admit_connection(key, connection.has_own_socket(), confirmation) {
+                    if !listener.is_overloaded()
+                        && let Some(permit) = self.admission.admit_connection(key, connection.has_own_socket(), confirmation)
+                    {
                         let timeline = self.node.accounting.create_inbound_timeline();
                         let task = self.clone().serve_connection(connection, permit, timeline.clone(), stop_receiver.clone());
                         connections.spawn(listener.get_cpu_account(key).run_measured(timeline, task));
                     } else {
                         (self.node.monitor)(Measurement::Overloaded);
-
                         if refusals.len() < MAX_PENDING_REFUSALS {
-                            refusals.spawn(refuse_connection(connection, OVERLOADED));
+                            let retry_delay = retries.assign_delay(Instant::now());
+                            refusals.spawn(refuse_connection(connection, CloseReason::Overloaded { retry_delay }));
                         }
                     }
                 }

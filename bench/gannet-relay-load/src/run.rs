@@ -18,7 +18,6 @@ use rustix::{
 use crate::{
     RunArguments,
     daemons::Receipt,
-    fleet::{Roster, write_store},
     network::Links,
     relay::{DiskLimit, Relay, RelayCommand, evict_files},
     scenario::{MirrorMode, Phase, Restart, Scenario},
@@ -75,10 +74,8 @@ pub fn run_scenario(scenario: &Scenario, arguments: &RunArguments) -> Result<u64
     };
     let mut command = create_command("relay", RELAY_PORT, &relay_cores);
     let mut mirror_command = create_command("mirror", MIRROR_PORT, &load_cores);
-    write_store(
-        &Roster::new(scenario.fleet.clone()),
-        &command.data_directory,
-    )?;
+    let role = Role::Store(command.data_directory.clone());
+    Worker::start(&scenario.fleet, &[], role, None)?.read_report()?;
     if scenario.mirror.is_some() {
         copy_directory(&command.data_directory, &mirror_command.data_directory)?;
     }
@@ -255,6 +252,7 @@ impl Run<'_> {
         self.error_count += outcome.error_count;
         self.acknowledged.extend(outcome.acknowledged);
         match restart_time {
+            Some(_) if !phase.groups.is_empty() => {}
             Some(time) => suffix = self.wait_until_settled(time)?,
             None => {
                 let reports = exchange_reports(&mut self.subscribers, request)?;
@@ -271,7 +269,7 @@ impl Run<'_> {
         let sync_count: usize = reports.iter().map(|report| report.times_us.len()).sum();
         let sync_count = sync_count + outcome.device_count;
         println!(
-            "{}: wall_s={wall_s:.2} cpu_s={cpu_s:.2} cpu_us_per_sync_or_delivery={:.0} traffic_mb_s={:.1} cpu_s_per_gb={:.2} peak_rss_mb={} threads={} socket_drops={}{suffix}",
+            "{}: wall_s={wall_s:.2} cpu_s={cpu_s:.2} cpu_us_per_sync_or_delivery={:.0} traffic_mb_s={:.1} cpu_s_per_gb={:.2} peak_rss_mb={} threads={} socket_drops={} refusals={}{suffix}",
             phase.name,
             cpu_s * 1e6 / (sync_count + delivery_times_us.len()).max(1) as f64,
             traffic_bytes / 1e6 / wall_s,
@@ -279,6 +277,7 @@ impl Run<'_> {
             self.relay.read_status("VmHWM")? / 1024,
             self.relay.read_status("Threads")?,
             after.drop_count - before.drop_count,
+            self.relay.sum_metrics(&["refusals_total"])?.abs(),
         );
         if !delivery_times_us.is_empty() {
             println!("  deliveries: {}", format_times(delivery_times_us));

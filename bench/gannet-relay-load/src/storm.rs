@@ -25,8 +25,8 @@ use crate::{
     worker::{Request, Role, Worker},
 };
 
-/// Each takes a file descriptor.
-const MAX_ONLINE_DEVICES_PER_PROCESS: usize = 7000;
+/// The periodic checks of all devices of a process share one tick, and delay the others meanwhile.
+const MAX_ONLINE_DEVICES_PER_PROCESS: usize = 3500;
 const DEFAULT_REPORT_INTERVAL_S: f64 = 60.0;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Beyond any of these, an interval's times measure the generator and not the relay.
@@ -55,6 +55,9 @@ struct Reading {
     time_s: f64,
     relay: relay::Sample,
     connection_count: f64,
+    refusal_count: f64,
+    /// The seconds in which the relay limited the use of its link.
+    limited_s: u64,
     resident_kib: u64,
     generator_cores: CoreTimes,
     relay_cores: CoreTimes,
@@ -119,11 +122,13 @@ impl Storm {
         (self.workers.iter_mut()).try_for_each(|worker| worker.send_line(&request))?;
         thread::sleep(PREPARATION_TIME);
         let start_time = Instant::now();
-        let take_reading = || -> Result<_> {
+        let take_reading = |limited_s| -> Result<_> {
             Ok(Reading {
                 time_s: start_time.elapsed().as_secs_f64(),
                 relay: relay.read_sample()?,
                 connection_count: relay.sum_metrics(&["connections"])?,
+                refusal_count: relay.sum_metrics(&["refusals_total"])?,
+                limited_s,
                 resident_kib: relay.read_status("VmRSS")?,
                 generator_cores: CoreTimes::read_own()?,
                 relay_cores: CoreTimes::read(relay_cores)?,
@@ -131,7 +136,7 @@ impl Storm {
             })
         };
         let interval_s = phase.report_interval_s.unwrap_or(DEFAULT_REPORT_INTERVAL_S);
-        let mut readings = vec![take_reading()?];
+        let (mut readings, mut checked_s, mut limited_s) = (vec![take_reading(0)?], 0, 0);
         let reports = thread::scope(|scope| -> Result<Vec<_>> {
             let reader = scope.spawn(|| self.workers.iter_mut().map(Worker::read_report).collect());
             while !reader.is_finished() {
@@ -142,7 +147,14 @@ impl Storm {
                 }
                 let due_s = readings.len() as f64 * interval_s;
                 if due_s <= time_s.min(phase.duration_s) {
-                    readings.push(take_reading()?);
+                    readings.push(take_reading(limited_s)?);
+                }
+                if std::mem::replace(&mut checked_s, time_s as u64) < time_s as u64 {
+                    let names = [
+                        "send_limit_bytes_per_second",
+                        "receive_limit_bytes_per_second",
+                    ];
+                    limited_s += u64::from(relay.sum_metrics(&names)? > 0.0);
                 }
             }
             reader.join().expect("reading a report does not panic")
@@ -265,6 +277,12 @@ fn get_floor_ratio(sample: &Sample) -> f64 {
 }
 
 fn print_interval(start: &Reading, end: &Reading, samples: &[Sample]) {
+    let end_times = samples
+        .iter()
+        .map(|sample| sample.arrival_s + convert_to_ms(sample.sync_us) / 1000.0);
+    let completion_count = end_times
+        .filter(|time_s| (start.time_s..end.time_s).contains(time_s))
+        .count();
     let is_inside = |sample: &&Sample| (start.time_s..end.time_s).contains(&sample.arrival_s);
     let samples = Vec::from_iter(samples.iter().filter(is_inside));
     let small = Vec::from_iter(
@@ -287,7 +305,7 @@ fn print_interval(start: &Reading, end: &Reading, samples: &[Sample]) {
         && late_fraction <= MAX_LATE_PACKET_FRACTION
         && (samples.is_empty() || lateness_ms <= MAX_START_LATENESS_MS);
     println!(
-        "  until {:.0} s: arrivals_s={:.0} connections={} relay_cores={:.2} rss_mb={} traffic_mb_s={:.1} relay_ms={:.0?} floors={:.1?} small_floors={:.1?} socket_drops={} generator_busy={busy_fraction:.2} steal={steal_fraction:.3} late_packets={late_fraction:.3} start_lateness_ms={lateness_ms:.0} valid={is_valid}",
+        "  until {:.0} s: arrivals_s={:.0} connections={} relay_cores={:.2} rss_mb={} traffic_mb_s={:.1} relay_ms={:.0?} floors={:.1?} small_floors={:.1?} push_ms={:.0?} completions_s={:.0} refusals={} limited_s={} socket_drops={} generator_busy={busy_fraction:.2} steal={steal_fraction:.3} late_packets={late_fraction:.3} start_lateness_ms={lateness_ms:.0} valid={is_valid}",
         end.time_s,
         samples.len() as f64 / duration_s,
         end.connection_count,
@@ -297,6 +315,10 @@ fn print_interval(start: &Reading, end: &Reading, samples: &[Sample]) {
         compute_percentiles(&samples, get_relay_ms),
         compute_percentiles(&samples, get_floor_ratio),
         compute_percentiles(&small, get_floor_ratio),
+        compute_percentiles(&samples, |sample| convert_to_ms(sample.push_us)),
+        completion_count as f64 / duration_s,
+        end.refusal_count - start.refusal_count,
+        end.limited_s - start.limited_s,
         end.relay.drop_count - start.relay.drop_count,
     );
 }

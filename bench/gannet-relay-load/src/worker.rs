@@ -47,6 +47,8 @@ pub enum Role {
     Syncs(Load),
     Subscribers(Range<usize>),
     Daemons(Schedule),
+    /// Writes the relay's store there. The parent would keep the memory that this takes.
+    Store(std::path::PathBuf),
 }
 
 /// Starts a load, or has subscribers commit and report.
@@ -161,6 +163,10 @@ pub fn run_worker() -> Result<()> {
             let devices = create_devices(&roster, indexes, 0);
             let sets = runtime.block_on(connect_subscribers(&devices, &urls));
             serve(&mut |request| runtime.block_on(run_commits(&devices, &sets, request)))
+        }
+        Role::Store(directory) => {
+            crate::fleet::write_store(&roster, &directory)?;
+            serve(&mut |_| Report::default())
         }
         Role::Daemons(schedule) => {
             let daemons = Arc::new(Daemons::new(roster, schedule));

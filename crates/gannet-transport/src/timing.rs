@@ -41,6 +41,9 @@ pub(crate) struct Allowance {
     pub loss_counts: LossCounts,
     /// Whether the path drops large packets, if the connection has shown it.
     pub has_mtu_black_hole: Option<bool>,
+    /// When the answer that a client waits for is overdue, if it waits for one.
+    pub answer_deadline: Option<std::time::Instant>,
+    pub round_trip: Duration,
 }
 
 /// Received packets, and the gaps between their numbers. A gap counts once, so an overflow or an outage adds little.
@@ -102,6 +105,17 @@ impl PathTiming {
             self.get_progress_timeout(idle_timeout)?
                 .saturating_add(silence),
         )
+    }
+
+    /// Returns since when no random loss explains that a UDP server has not answered.
+    pub fn get_overdue_time(&self) -> Option<std::time::Instant> {
+        (self.get_allowance()?.answer_deadline)
+            .filter(|deadline| *deadline <= std::time::Instant::now())
+    }
+
+    /// Returns the smoothed round trip of a UDP connection, or zero.
+    pub fn get_round_trip(&self) -> Duration {
+        self.get_allowance().unwrap_or_default().round_trip
     }
 
     /// Returns the link's measured bytes per second toward the peer and from it. Each is 0 if it is unknown.

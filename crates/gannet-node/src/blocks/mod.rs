@@ -1,6 +1,7 @@
 //! The service that joins the block [`Engine`], storage and the blocks lane of every connection.
 
 mod accounting;
+mod failover;
 mod link;
 mod upload_turns;
 
@@ -72,6 +73,7 @@ struct State {
         LinkId,
         tokio::sync::watch::Sender<gannet_sync::blocks::UploadState>,
     )>,
+    failover: failover::Failover,
     worker_count: usize,
     next_timeout: Option<Duration>,
     uplink_events: Option<mpsc::UnboundedSender<(RepositoryId, BlockId, UplinkEvent)>>,
@@ -113,6 +115,7 @@ impl BlockService {
                 awaited_links: Vec::new(),
                 upload_turns: upload_turns::UploadTurns::new(),
                 upload_watchers: Vec::new(),
+                failover: failover::Failover::default(),
                 worker_count: 0,
                 next_timeout: None,
                 uplink_events: None,
@@ -206,6 +209,7 @@ impl Shared {
         let now = self.get_time();
         state.engine.set_time(now);
         let value = change(state);
+        state.failover.check_connections(&mut state.engine);
         let mut jobs = Vec::new();
         while state.worker_count < self.worker_limit
             && let Some(job) = state.engine.poll_job()

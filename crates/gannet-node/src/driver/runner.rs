@@ -20,7 +20,7 @@ use tokio::{
 };
 
 use super::{
-    ConnectionError, LaneReceiver, Measurement, Node, Replica, WireStatus,
+    ConnectionError, LaneReceiver, Measurement, Node, PartyKind, Replica, WireStatus,
     accounting::measure_job,
     changes::SubscriptionId,
     options::FlowShare,
@@ -136,6 +136,9 @@ impl<S: Session<Event: Send> + 'static> SessionRunner<S> {
 
     /// Has `link` send and receive the session's streams, including those of the last step.
     pub(super) fn set_link(&mut self, link: Arc<LinkHandle>) {
+        if self.get_worker().node.kind == PartyKind::Device {
+            link.watch_connection(self.status.clone());
+        }
         self.get_worker().link = Some(link);
         if !self.get_worker().named_roots.is_empty()
             || !self.get_worker().streams.received.is_empty()

@@ -122,6 +122,7 @@ pub struct WireStatus {
     /// The parts of `options.daily_budget` that this party and the remote may use so far.
     granted_budgets: Mutex<[Option<NonZeroU64>; 2]>,
     has_changed_limits: Notify,
+    is_keepalive_requested: AtomicBool,
     /// The bytes that were written and read, without the transport's overhead.
     stream_bytes: [Counter; 2],
     pub(super) has_moved_bytes: Notify,
@@ -177,6 +178,7 @@ impl Wire {
             keepalive_interval_known: Notify::new(),
             requested_limits: Mutex::default(),
             has_changed_limits: Notify::new(),
+            is_keepalive_requested: AtomicBool::new(false),
             stream_bytes: Default::default(),
             has_moved_bytes: Notify::new(),
             socket_counters: OnceLock::new(),
@@ -304,7 +306,18 @@ impl WireStatus {
         self.keepalive_interval.get().is_some()
     }
 
-    pub(super) fn get_socket_bytes_received(&self) -> u64 {
+    /// Sends a keepalive now. Over UDP, its acknowledgement shows that the path works.
+    pub(crate) fn request_keepalive(&self) {
+        self.is_keepalive_requested.store(true, Relaxed);
+        self.has_changed_limits.notify_one();
+    }
+
+    /// Returns the path's measurements, once the transport has a connection.
+    pub(crate) fn get_timing(&self) -> Option<&gannet_transport::PathTiming> {
+        self.timing.get()
+    }
+
+    pub(crate) fn get_socket_bytes_received(&self) -> u64 {
         self.socket_counters
             .get()
             .map_or(0, ByteCounters::get_bytes_received)
@@ -576,6 +589,9 @@ impl Outbound {
             // Release 0.3.0 keeps the first limits, so those state the whole budget.
             if std::mem::replace(&mut remote_limits.budget_bytes, remote_budget) != remote_budget {
                 control.push_message(ControlMessage::Limits(remote_limits).encode());
+            }
+            if status.is_keepalive_requested.swap(false, Relaxed) {
+                control.push_message(ControlMessage::Keepalive.encode());
             }
             let requested_limits = *status.requested_limits.lock();
             let limits = own_limits.intersect(requested_limits.unwrap_or_default());

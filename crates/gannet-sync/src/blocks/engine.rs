@@ -631,6 +631,19 @@ impl Engine {
         message
     }
 
+    /// Returns whether `id` is an attached link to a relay.
+    pub fn is_relay_link(&self, id: LinkId) -> bool {
+        (self.links.get(&id)).is_some_and(|link| link.kind == LinkKind::Relay)
+    }
+
+    /// Lets other relays be offered what the relay of `id` has not answered, until that link is active again.
+    pub fn start_failover(&mut self, id: LinkId) {
+        let expiry_time = (self.shared.scheduler.now).saturating_sub(UPLOAD_FAILOVER_TIMEOUT);
+        if let Some(link) = self.links.get_mut(&id) {
+            link.active_at = link.active_at.min(expiry_time);
+        }
+    }
+
     /// Returns whether a relay that is known to work has an unanswered offer of `root`.
     fn is_offered_to_relay(&self, repository: RepositoryId, root: BlockId) -> bool {
         self.links.values().any(|link| {

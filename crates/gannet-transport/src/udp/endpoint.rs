@@ -240,7 +240,10 @@ impl Endpoint {
         self.send_packets(now, |flow, overhead_bytes, plaintext| {
             flow.poll_packet(now, overhead_bytes, plaintext)
         });
-        self.timing.set_allowance(self.flow.get_allowance());
+        let mut allowance = self.flow.get_allowance();
+        allowance.answer_deadline =
+            (self.flow.get_answer_deadline()).map(|time| self.start_time + time);
+        self.timing.set_allowance(allowance);
         (self.counters).set_acknowledged_bytes(self.flow.get_acknowledged_offset());
         let close_deadline = match (&self.validation, self.linger_deadline) {
             (Validation::AwaitingServer(_), Some(_)) => now,

@@ -34,7 +34,7 @@ pub use self::{
     files::{generate_bytes, generate_photograph, read_files},
     namespace::Namespace,
     process::{Output, Process, Signal, spawn_child},
-    relay::Relay,
+    relay::{Relay, read_metric_at},
 };
 
 /// The path of the binary under test.

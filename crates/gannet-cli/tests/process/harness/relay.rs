@@ -112,22 +112,12 @@ impl Relay {
 
     /// Returns the metrics server's whole response for `path`.
     pub fn fetch_page(&self, path: &str) -> String {
-        let mut stream = TcpStream::connect(self.metrics_address.unwrap()).unwrap();
-        (stream.write_all(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes())).unwrap();
-        let mut response = String::new();
-        stream.read_to_string(&mut response).unwrap();
-        response
+        fetch_page_at(self.metrics_address.unwrap(), path)
     }
 
     /// Returns the first sample of the metric `gannet_NAME`, or 0 if there is none.
     pub fn read_metric(&self, name: &str) -> u64 {
-        let response = self.fetch_page("/metrics");
-        let is_match =
-            |line: &&str| line.split([' ', '{']).next() == Some(&format!("gannet_{name}"));
-        let sample = response.lines().find(is_match);
-        sample.map_or(0, |line| {
-            line.rsplit(' ').next().unwrap().parse::<f64>().unwrap() as u64
-        })
+        read_metric_at(self.metrics_address.unwrap(), name)
     }
 
     #[track_caller]
@@ -145,4 +135,22 @@ impl Relay {
             .insert(Process::spawn(command.args(&self.arguments)))
             .read_url();
     }
+}
+
+fn fetch_page_at(address: impl std::net::ToSocketAddrs, path: &str) -> String {
+    let mut stream = TcpStream::connect(address).unwrap();
+    (stream.write_all(format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes())).unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    response
+}
+
+/// As [`Relay::read_metric`], for the relay that serves its metrics at `address`.
+pub fn read_metric_at(address: impl std::net::ToSocketAddrs, name: &str) -> u64 {
+    let response = fetch_page_at(address, "/metrics");
+    let is_match = |line: &&str| line.split([' ', '{']).next() == Some(&format!("gannet_{name}"));
+    let sample = response.lines().find(is_match);
+    sample.map_or(0, |line| {
+        line.rsplit(' ').next().unwrap().parse::<f64>().unwrap() as u64
+    })
 }

@@ -56,16 +56,14 @@ fn check_wire_bytes(uses_mirror: bool, file_bytes: usize) {
 
 /// Returns a mirror of the site's relay, and its URL across the link.
 fn start_mirror(site: &Site) -> (Process, String) {
+    start_second_relay(site, &["--mirror", &site.direct_url])
+}
+
+fn start_second_relay(site: &Site, arguments: &[&str]) -> (Process, String) {
     let mut command = build_command();
     let address = format!("0.0.0.0:{MIRROR_PORT}");
-    command.args([
-        "relay",
-        "--listen",
-        &address,
-        "--mirror",
-        &site.direct_url,
-        "--data",
-    ]);
+    command.arg("relay").args(arguments);
+    command.args(["--listen", &address, "--data"]);
     let mut mirror = Process::spawn(command.arg(site.environment.get_path("mirror")));
     let route = site
         .emulator
@@ -119,4 +117,58 @@ fn follower_reports_complete_while_another_device_keeps_pushing() {
     writer.run_ok(&["remote", "add", &mirror_url]);
     writer.run_ok(&["sync"]);
     assert!(writer.read_file("sent.bin") == Some(sent));
+}
+
+/// Interrupts a daemon's upload to one of two relays, by a pause of that relay or else by an outage of the site's link.
+/// Returns the seconds until the other relay received content, if it did before the first had all.
+fn interrupt_upload(rtt_ms: u64, outage: Option<Duration>) -> Option<Option<f64>> {
+    const FILE_BYTES: u64 = 8_000_000;
+    const MIN_CONTENT_BYTES: u64 = 200_000;
+    let addresses = ["127.0.0.1:9447", "127.0.0.1:9448"];
+    let mut site = Site::start(
+        create_link(rtt_ms, [20_000; 2]),
+        &["--metrics", addresses[0]],
+    )?;
+    let (second_relay, url) = start_second_relay(&site, &["--metrics", addresses[1]]);
+    let alice = site.create_device("alice", site.relay_ip);
+    alice.run_ok(&["remote", "add", &url]);
+    alice.run_ok(&["sync"]);
+    let mut daemon = alice.start_daemon(&["--events", "--no-discovery"]);
+    daemon.wait_for_log(r#"{"event":"complete"}"#);
+    alice.write_file("recording.wav", generate_bytes(1, FILE_BYTES as usize));
+    let read_bytes = |index: usize| read_metric_at(addresses[index], "received_bytes_total");
+    let find_receiver = || (0..2).find(|index| read_bytes(*index) > 5 * MIN_CONTENT_BYTES);
+    wait_until("the upload has started", || find_receiver().is_some());
+    let (index, mut relays) = (find_receiver()?, [site.relay.take()?, second_relay]);
+    let (start_time, initial_bytes) = (std::time::Instant::now(), read_bytes(1 - index));
+    match outage {
+        None => relays[index].send_signal(Signal::STOP),
+        Some(duration) => {
+            site.emulator.set_online(site.link, false);
+            std::thread::sleep(duration);
+            site.emulator.set_online(site.link, true);
+        }
+    }
+    let has_moved = || read_bytes(1 - index) > initial_bytes + MIN_CONTENT_BYTES;
+    wait_until("either relay has received content", || {
+        has_moved() || (outage.is_some() && read_bytes(index) > FILE_BYTES * 3 / 4)
+    });
+    let seconds = has_moved().then(|| start_time.elapsed().as_secs_f64());
+    relays[index].send_signal(Signal::CONT);
+    Some(seconds)
+}
+
+#[test]
+#[ignore = "a measurement in real time"]
+fn measure_upload_failover() {
+    let outages = [None, Some(1800), Some(2500), Some(4000)];
+    for (rtt_ms, outage_ms) in [30, 300]
+        .into_iter()
+        .flat_map(|rtt_ms| outages.map(|outage_ms| (rtt_ms, outage_ms)))
+    {
+        // Each emulator takes its thread into a new namespace.
+        let measure = move || interrupt_upload(rtt_ms, outage_ms.map(Duration::from_millis));
+        let seconds = std::thread::spawn(measure).join().unwrap();
+        println!("rtt_ms={rtt_ms} outage_ms={outage_ms:?} failover_s={seconds:?}");
+    }
 }

@@ -56,6 +56,9 @@ impl Flow {
                 (Role::Server, _) => *KEEPALIVE_INTERVAL.end(),
             },
             keepalive_interval: Some(self.liveness.keepalive_interval),
+            answer_deadline: None,
+            round_trip: (self.sent_packets.get_round_trip())
+                .map_or(Duration::ZERO, |rtt| rtt.smoothed),
             outgoing_capacity: self.outgoing_capacity,
             is_link_shared: self.controller.is_link_shared(),
             loss_counts: self.received_packets.get_loss_counts(),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Flow, TYPICAL_QUEUE_BYTES, liveness::MAX_QUEUE_BYTES};
+use super::{Flow, Role, TYPICAL_QUEUE_BYTES, liveness::MAX_QUEUE_BYTES};
 
 /// A wait of this time plus [`STALL_ROUND_TRIP_COUNT`] round trips is not explained by random loss.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -48,6 +48,19 @@ impl Flow {
         };
         MIN_STALL_TIMEOUT.max(allowance.mul_f64(TYPICAL_QUEUE_BYTES / MAX_QUEUE_BYTES))
             + STALL_ROUND_TRIP_COUNT * round_trip.map_or(Duration::ZERO, |rtt| rtt.smoothed)
+    }
+
+    /// Returns when a client that waits has had no packet for [`Flow::get_stall_timeout`], with only one of its round trips.
+    pub fn get_answer_deadline(&self) -> Option<Duration> {
+        let start = self
+            .stall
+            .wait_start
+            .filter(|_| self.role == Role::Client)?;
+        let round_trip = self.sent_packets.get_round_trip()?.smoothed;
+        Some(
+            start.max(self.last_arrival_time) + self.get_stall_timeout()
+                - (STALL_ROUND_TRIP_COUNT - 1) * round_trip,
+        )
     }
 
     /// Returns whether the flow has waited without any packet for over half of [`Flow::get_stall_timeout`].

@@ -294,7 +294,7 @@ impl Daemons {
                 device,
                 Instant::now().min(departure_time) - DELIVERY_TIMEOUT,
             ) {
-                return Err("WRONG: an update has not arrived");
+                return Err("an update has not arrived within 30 s");
             }
             // The parent cuts the link first, so the relay is told nothing.
             sleep(PREPARATION_TIME).await;

@@ -29,8 +29,10 @@ pub const RELAY_PORT: u16 = 7447;
 const MIRROR_PORT: u16 = 7448;
 /// Each takes a file descriptor.
 const SUBSCRIBERS_PER_PROCESS: usize = 7000;
+/// The connections that all subscribers together open per second.
+const CONNECT_RATE: f64 = 2000.0;
 const CORES_PER_EMULATOR_THREAD: usize = 4;
-const SETTLE_TIMEOUT: Duration = Duration::from_secs(90);
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(200);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Run<'a> {
@@ -136,7 +138,7 @@ impl Run<'_> {
     fn start_workers(&self, roles: impl Iterator<Item = Role>) -> Result<Vec<Worker>> {
         let start_worker = |role| {
             // One address has 28,000 ports.
-            let is_subscriber = matches!(role, Role::Subscribers(_));
+            let is_subscriber = matches!(role, Role::Subscribers(..));
             let host = is_subscriber
                 .then(|| self.links.add_host())
                 .transpose()?
@@ -154,9 +156,10 @@ impl Run<'_> {
     fn connect_fleet(&mut self) -> Result<()> {
         self.wait_until_settled(Instant::now())?;
         let count = self.scenario.subscriber_count;
-        let roles = (0..count)
-            .step_by(SUBSCRIBERS_PER_PROCESS)
-            .map(|first| Role::Subscribers(first..count.min(first + SUBSCRIBERS_PER_PROCESS)));
+        let rate = CONNECT_RATE / count.div_ceil(SUBSCRIBERS_PER_PROCESS).max(2) as f64;
+        let roles = (0..count).step_by(SUBSCRIBERS_PER_PROCESS).map(|first| {
+            Role::Subscribers(first..count.min(first + SUBSCRIBERS_PER_PROCESS), rate)
+        });
         self.subscribers = self.start_workers(roles)?;
         self.wait_until_settled(Instant::now()).map(drop)
     }
@@ -194,7 +197,8 @@ impl Run<'_> {
             );
             if elapsed_s >= progress_s {
                 progress_s *= 2.0;
-                let states = Vec::from_iter(reports.iter().flat_map(|report| &report.errors));
+                let states =
+                    Vec::from_iter(reports.iter().flat_map(|report| &report.errors).take(8));
                 eprintln!(
                     "after {elapsed_s:.0} s: {synced_count} synced, {pending_count} pending, {states:?}"
                 );

@@ -31,8 +31,6 @@ use crate::{
 
 /// The distinct files that the devices of one repository can upload.
 const UPLOAD_FILE_COUNT: usize = 128;
-/// The connections that one subscriber process opens per second.
-const CONNECT_RATE: f64 = 1000.0;
 
 #[derive(Deserialize, Serialize)]
 struct Assignment {
@@ -45,7 +43,8 @@ struct Assignment {
 #[derive(Deserialize, Serialize)]
 pub enum Role {
     Syncs(Load),
-    Subscribers(Range<usize>),
+    /// With the connections that it opens per second.
+    Subscribers(Range<usize>, f64),
     Daemons(Schedule),
     /// Writes the relay's store there. The parent would keep the memory that this takes.
     Store(std::path::PathBuf),
@@ -159,9 +158,9 @@ pub fn run_worker() -> Result<()> {
         std::process::exit(0)
     };
     match role {
-        Role::Subscribers(indexes) => {
+        Role::Subscribers(indexes, rate) => {
             let devices = create_devices(&roster, indexes, 0);
-            let sets = runtime.block_on(connect_subscribers(&devices, &urls));
+            let sets = runtime.block_on(connect_subscribers(&devices, &urls, rate));
             serve(&mut |request| runtime.block_on(run_commits(&devices, &sets, request)))
         }
         Role::Store(directory) => {
@@ -200,10 +199,10 @@ fn create_plan(device: &Device, urls: &[RemoteUrl]) -> RemotePlan {
     RemotePlan::new(url, device.repositories.clone())
 }
 
-async fn connect_subscribers(devices: &[Device], urls: &[RemoteUrl]) -> Vec<RemoteSet> {
+async fn connect_subscribers(devices: &[Device], urls: &[RemoteUrl], rate: f64) -> Vec<RemoteSet> {
     let (start_time, mut sets) = (Instant::now(), Vec::new());
     for (number, device) in devices.iter().enumerate() {
-        sleep_until(start_time + Duration::from_secs_f64(number as f64 / CONNECT_RATE)).await;
+        sleep_until(start_time + Duration::from_secs_f64(number as f64 / rate)).await;
         let node = device.create_node(Arc::new(MemoryStorage::new(1)));
         let set = RemoteSet::new(Arc::new(node), None);
         set.set_plans(vec![create_plan(device, urls)], |_, _| false);

@@ -5,7 +5,7 @@
 //! time gets another. `journal/relay-overload.md` has the measurements.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, VecDeque},
     future::poll_fn,
     sync::{Arc, Weak},
     task::{Poll, Waker},
@@ -14,7 +14,10 @@ use std::{
 
 use gannet_core::PeerKey;
 use parking_lot::Mutex;
-use tokio::{sync::Notify, task::yield_now};
+use tokio::{
+    sync::{Notify, oneshot},
+    task::yield_now,
+};
 
 use crate::{Service, ServiceQueue, TimeCause, Timeline};
 
@@ -24,11 +27,14 @@ const TURN_NS: u64 = 500_000;
 const MAX_CHARGE_NS: u64 = 1_000_000;
 /// The time that a sync of a few hundred kB takes.
 const SMALL_SERVICE_NS: u64 = 5_000_000;
-/// The longest waits for a turn beyond which the thread is overloaded. Beyond the first, small syncs
-/// are no longer quick. Beyond the second, the acknowledgements of transfers come so late that those stall.
-const MAX_WAITS: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(4)];
+/// A longer wait for a turn shows that the thread is overloaded: about 1,000 accounts then wait, and their acknowledgements with them.
+const MAX_WAIT: Duration = Duration::from_secs(2);
 /// With fewer waiting accounts, a long wait shows only that the thread was paused.
 const MIN_OVERLOAD_ACCOUNT_COUNT: usize = 64;
+/// The tasks that one background turn starts. Each sends an update, so together they take about [`TURN_NS`].
+const BACKGROUND_TASKS_PER_TURN: usize = 8;
+/// While accounts wait too, one in so many turns is a background turn.
+const BACKGROUND_TURN_PERIOD: u64 = 8;
 
 tokio::task_local! {
     static CURRENT_ACCOUNT: CpuAccount;
@@ -45,6 +51,8 @@ pub struct CpuAccount(Option<Arc<Account>>);
 struct Queue {
     accounts: Mutex<HashMap<PeerKey, Weak<Account>>>,
     waiting: Mutex<ServiceQueue<Arc<Account>>>,
+    /// The tasks that wait for a background turn.
+    background: Mutex<VecDeque<oneshot::Sender<()>>>,
     has_changed: Arc<Notify>,
 }
 
@@ -68,6 +76,7 @@ impl FairQueue {
         let queue = Arc::new(Queue {
             accounts: Mutex::default(),
             waiting: Mutex::new(ServiceQueue::new(SMALL_SERVICE_NS)),
+            background: Mutex::default(),
             has_changed: Arc::default(),
         });
         let has_changed = queue.has_changed.clone();
@@ -78,12 +87,9 @@ impl FairQueue {
     /// Returns whether further peers would only keep the present ones from finishing.
     pub fn is_overloaded(&self) -> bool {
         let waiting = self.0.waiting.lock();
-        let waits = waiting.get_longest_waits(Instant::now());
+        let is_overdue = |time: Instant| time.elapsed() > MAX_WAIT;
         waiting.len() >= MIN_OVERLOAD_ACCOUNT_COUNT
-            && waits
-                .iter()
-                .zip(&MAX_WAITS)
-                .any(|(wait, limit)| wait > limit)
+            && waiting.get_oldest_arrival_time().is_some_and(is_overdue)
     }
 
     /// Returns the account that all connections of `key` share.
@@ -121,6 +127,26 @@ impl CpuAccount {
         if let Some(account) = &self.0 {
             account.balance.lock().remaining_ns = u64::MAX;
         }
+    }
+
+    /// Waits before work that the peer has not asked for, such as an update. That work of all peers together takes
+    /// turns like one more peer, so that a repository with thousands of subscribers cannot delay the syncs of others.
+    pub async fn wait_for_background_turn(&self) {
+        let is_limited = |account: &&Arc<Account>| account.balance.lock().remaining_ns <= TURN_NS;
+        let Some(queue) = self
+            .0
+            .as_ref()
+            .filter(is_limited)
+            .and_then(|account| account.queue.upgrade())
+        else {
+            return;
+        };
+        let (sender, receiver) = oneshot::channel();
+        queue.background.lock().push_back(sender);
+        queue.has_changed.notify_one();
+        drop(queue);
+        // It fails once the queue is dropped, which ends every limit.
+        drop(receiver.await);
     }
 
     /// Runs `task` at this account's expense.
@@ -201,13 +227,18 @@ impl Drop for Queue {
 }
 
 async fn grant_turns(queue: Weak<Queue>, has_changed: Arc<Notify>) {
-    loop {
+    for turn_number in 0u64.. {
         // Tokio resumes this task after it has polled the sockets, which it does when no other task is ready or after 61 polls.
         yield_now().await;
         let Some(queue) = queue.upgrade() else { return };
         let next = queue.waiting.lock().pop();
+        if next.is_none() || turn_number.is_multiple_of(BACKGROUND_TURN_PERIOD) {
+            let senders = std::iter::from_fn(|| queue.background.lock().pop_front());
+            let started = senders.filter_map(|sender| sender.send(()).ok());
+            started.take(BACKGROUND_TASKS_PER_TURN).for_each(drop);
+        }
         next.inspect(|account| account.start_turn());
-        let is_empty = queue.waiting.lock().is_empty();
+        let is_empty = queue.waiting.lock().is_empty() && queue.background.lock().is_empty();
         drop(queue);
         if is_empty {
             has_changed.notified().await;
@@ -264,35 +295,42 @@ mod tests {
     #[tokio::test]
     async fn queue_is_overloaded_only_while_many_wait_long() {
         let (queue, now) = (FairQueue::start(), Instant::now());
-        let add_waiters = |count, amount, wait: Duration| {
+        let add_waiters = |count, wait: Duration| {
             for _ in 0..count {
                 let account = queue.get_account(PeerKey([0; 32])).0.unwrap();
-                let mut service = Service::default();
-                service.amount = amount;
-                queue
-                    .0
-                    .waiting
-                    .lock()
-                    .push(&mut service, now - wait, account);
+                (queue.0.waiting.lock()).push(&mut Service::default(), now - wait, account);
             }
         };
-        add_waiters(
-            MIN_OVERLOAD_ACCOUNT_COUNT,
-            SMALL_SERVICE_NS,
-            2 * MAX_WAITS[0],
-        );
+        add_waiters(MIN_OVERLOAD_ACCOUNT_COUNT - 1, 2 * MAX_WAIT);
         assert!(!queue.is_overloaded());
-        add_waiters(1, 0, 2 * MAX_WAITS[0]);
+        add_waiters(1, 2 * MAX_WAIT);
         assert!(queue.is_overloaded());
         while queue.0.waiting.lock().pop().is_some() {}
-        add_waiters(
-            MIN_OVERLOAD_ACCOUNT_COUNT - 1,
-            SMALL_SERVICE_NS,
-            2 * MAX_WAITS[1],
-        );
-        assert!(!queue.is_overloaded());
-        add_waiters(1, SMALL_SERVICE_NS, Duration::ZERO);
-        assert!(queue.is_overloaded());
+        add_waiters(2 * MIN_OVERLOAD_ACCOUNT_COUNT, Duration::ZERO);
+        assert!(!queue.is_overloaded() || now.elapsed() > MAX_WAIT);
+    }
+
+    #[tokio::test]
+    async fn background_work_of_many_keys_neither_delays_a_busy_one_nor_starves() {
+        let (queue, mut tasks) = (FairQueue::start(), JoinSet::new());
+        let [background_count, poll_count] = [(); 2].map(|()| Arc::<AtomicU64>::default());
+        for byte in 1..=250 {
+            let (account, count) = (
+                queue.get_account(PeerKey([byte; 32])),
+                background_count.clone(),
+            );
+            tasks.spawn(async move {
+                loop {
+                    account.wait_for_background_turn().await;
+                    count.fetch_add(1, Relaxed);
+                }
+            });
+        }
+        let account = queue.get_account(PeerKey([0; 32]));
+        tasks.spawn(account.run(create_busy_task(poll_count.clone())));
+        wait_for_polls(&background_count, 1000).await;
+        // With a turn for each key, the busy one would have had 4, of 2 polls each.
+        assert!(poll_count.load(Relaxed) > 50);
     }
 
     #[tokio::test]

@@ -20,8 +20,8 @@ const HALF_LIFE: Duration = Duration::from_secs(2);
 pub struct ServiceQueue<T> {
     /// By rank and arrival number.
     items: BTreeMap<(Rank, u64), T>,
-    /// The rank and the arrival time of each item, by arrival number: of those in the first level, and of the others.
-    arrivals: [BTreeMap<u64, (Rank, Instant)>; 2],
+    /// The rank and the arrival time of each item, by arrival number.
+    arrivals: BTreeMap<u64, (Rank, Instant)>,
     arrival_count: u64,
     turn_count: u64,
     small_amount: u64,
@@ -45,7 +45,7 @@ impl<T> ServiceQueue<T> {
     pub fn new(small_amount: u64) -> Self {
         Self {
             items: BTreeMap::new(),
-            arrivals: Default::default(),
+            arrivals: BTreeMap::new(),
             arrival_count: 0,
             turn_count: 0,
             small_amount,
@@ -62,12 +62,9 @@ impl<T> ServiceQueue<T> {
         self.items.len()
     }
 
-    /// Returns the longest wait until `now` of an item in the first level, and of one in a later level.
-    pub fn get_longest_waits(&self, now: Instant) -> [Duration; 2] {
-        self.arrivals.each_ref().map(|arrivals| {
-            let oldest = arrivals.first_key_value();
-            oldest.map_or(Duration::ZERO, |(_, (_, time))| now.duration_since(*time))
-        })
+    /// Returns when the item that has waited longest arrived.
+    pub fn get_oldest_arrival_time(&self) -> Option<Instant> {
+        Some(self.arrivals.first_key_value()?.1.1)
     }
 
     /// Adds `item` for the owner of `service`, which decays by the time from its latest turn to `now`.
@@ -83,7 +80,7 @@ impl<T> ServiceQueue<T> {
             }
         };
         self.items.insert((rank, self.arrival_count), item);
-        self.arrivals[usize::from(rank.0 > 0)].insert(self.arrival_count, (rank, now));
+        self.arrivals.insert(self.arrival_count, (rank, now));
         self.arrival_count += 1;
     }
 
@@ -92,11 +89,10 @@ impl<T> ServiceQueue<T> {
         let mut key = *self.items.first_key_value()?.0;
         self.turn_count += 1;
         if self.turn_count.is_multiple_of(OLDEST_TURN_PERIOD) {
-            let oldest = self.arrivals.iter().filter_map(BTreeMap::first_key_value);
-            let (number, (rank, _)) = oldest.min_by_key(|(number, _)| **number)?;
+            let (number, (rank, _)) = self.arrivals.first_key_value()?;
             key = (*rank, *number);
         }
-        self.arrivals[usize::from(key.0.0 > 0)].remove(&key.1);
+        self.arrivals.remove(&key.1);
         self.items.remove(&key)
     }
 }

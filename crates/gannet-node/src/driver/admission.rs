@@ -26,9 +26,9 @@ pub const CONFIRMATION_GRACE_PERIOD: Duration = Duration::from_secs(3);
 const MAX_PROTECTED_PER_KEY: usize = 16;
 
 /// The delays that a refused initiator is told. It waits for one to two times that.
-const RETRY_DELAYS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(30);
+const RETRY_DELAYS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(15);
 /// The spacing of the retries that one thread asks for. Each costs it a handshake, so they take about 5% of its time.
-const RETRY_SPACING: Duration = Duration::from_millis(10);
+const RETRY_SPACING: Duration = Duration::from_millis(5);
 
 /// Spreads the retries of refused initiators, so that the more are refused, the later each returns.
 #[derive(Default)]
@@ -270,7 +270,7 @@ mod tests {
     fn retry_delay_grows_with_the_refusals_and_returns_to_its_minimum() {
         let (mut schedule, now) = (RetrySchedule::default(), Instant::now());
         let delays = Vec::from_iter((0..4000).map(|_| schedule.assign_delay(now).as_secs_f64()));
-        assert_eq!([delays[0], delays[100], delays[3999]], [1.0, 2.0, 30.0]);
+        assert_eq!([delays[0], delays[200], delays[3999]], [1.0, 2.0, 15.0]);
         let later = now + Duration::from_secs(60);
         assert_eq!(schedule.assign_delay(later), Duration::from_secs(1));
     }

@@ -441,6 +441,10 @@ impl<A: Authorizer> Server<A> {
                 if Instant::now() < notice_time {
                     sleep_until(notice_time).await;
                 }
+                // An open exchange may be waiting for the change.
+                if is_idle {
+                    CpuAccount::get_current().wait_for_background_turn().await;
+                }
             };
             let is_pushing = can_share_uplink && runner.get_session().awaits_push();
             loop {

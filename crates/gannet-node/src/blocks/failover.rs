@@ -1,7 +1,8 @@
 //! Moves a device's uploads away from a relay that has fallen silent while another still answers.
 //!
 //! Silence alone is mostly an outage of the device's own link, after which both relays would get the same content.
-//! So the other relay is sent a keepalive, and must acknowledge it at the first attempt.
+//! So the other relay is sent a keepalive, and must acknowledge it at the first attempt. An outage may have ended
+//! just then, so the silence must also outlast that answer by the time of a further probe.
 
 use std::{
     sync::Arc,
@@ -15,6 +16,8 @@ use crate::driver::WireStatus;
 
 /// What an acknowledgement may take beyond its round trip. It includes the 100 ms between two updates of the engine.
 const ANSWER_MARGIN: Duration = Duration::from_millis(300);
+/// The time between two probes of a connection that has been silent for a second, beyond its round trips.
+const PROBE_MARGIN: Duration = Duration::from_millis(500);
 
 /// The connections of a device to its relays.
 #[derive(Default)]
@@ -29,7 +32,7 @@ struct Trial {
     /// The bytes that the other connections had received when their keepalives were requested.
     received_bytes: u64,
     deadline: Instant,
-    has_answer: bool,
+    answer_time: Option<Instant>,
 }
 
 impl LinkHandle {
@@ -79,12 +82,17 @@ impl Failover {
                 deadline: Instant::now()
                     + round_trips.max().unwrap_or_default() * 5 / 4
                     + ANSWER_MARGIN,
-                has_answer: false,
+                answer_time: None,
             }
         });
-        trial.has_answer |=
-            received_bytes > trial.received_bytes && Instant::now() <= trial.deadline;
-        if trial.has_answer {
+        let now = Instant::now();
+        if received_bytes > trial.received_bytes && now <= trial.deadline {
+            trial.answer_time.get_or_insert(now);
+        }
+        let timings = (self.connections.iter()).filter_map(|(_, status)| status.get_timing());
+        let round_trip = timings.map(|timing| timing.get_round_trip()).max();
+        let delay = PROBE_MARGIN + 2 * round_trip.unwrap_or_default();
+        if trial.answer_time.is_some_and(|time| now >= time + delay) {
             engine.start_failover(silence.0);
         }
     }

@@ -161,7 +161,7 @@ fn interrupt_upload(rtt_ms: u64, outage: Option<Duration>) -> Option<Option<f64>
 #[test]
 #[ignore = "a measurement in real time"]
 fn measure_upload_failover() {
-    let outages = [None, Some(1800), Some(2500), Some(4000)];
+    let outages = [None, Some(1200), Some(1800), Some(2500), Some(4000)];
     for (rtt_ms, outage_ms) in [30, 300]
         .into_iter()
         .flat_map(|rtt_ms| outages.map(|outage_ms| (rtt_ms, outage_ms)))

@@ -374,12 +374,15 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn bulk_keeps_to_the_limit_and_a_small_sync_overtakes_it() {
         let (egress, start_time) = (Egress::new(), Instant::now());
-        egress.state.lock().controller.handle_sample(Sample {
+        let sample = Sample {
             delivery_rate: 20e6,
             site_count: 100,
             loss_fraction: 0.3,
             has_demand: false,
-        });
+        };
+        for _ in 0..2 {
+            egress.state.lock().controller.handle_sample(sample);
+        }
         egress.is_limited.store(true, Relaxed);
         let write = |byte_count| tokio::spawn(write_in_turns(egress.clone(), byte_count));
         let downloads = [(); 50].map(|()| write(1_000_000));

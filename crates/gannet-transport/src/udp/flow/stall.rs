@@ -50,17 +50,15 @@ impl Flow {
             + STALL_ROUND_TRIP_COUNT * round_trip.map_or(Duration::ZERO, |rtt| rtt.smoothed)
     }
 
-    /// Returns when a client that waits has had no packet for [`Flow::get_stall_timeout`], with only one of its round trips.
+    /// Returns when a client that waits has had no packet for a round trip plus two thirds of the rest of [`Flow::get_stall_timeout`].
     pub fn get_answer_deadline(&self) -> Option<Duration> {
         let start = self
             .stall
             .wait_start
             .filter(|_| self.role == Role::Client)?;
         let round_trip = self.sent_packets.get_round_trip()?.smoothed;
-        Some(
-            start.max(self.last_arrival_time) + self.get_stall_timeout()
-                - (STALL_ROUND_TRIP_COUNT - 1) * round_trip,
-        )
+        let margin = self.get_stall_timeout() - STALL_ROUND_TRIP_COUNT * round_trip;
+        Some(start.max(self.last_arrival_time) + round_trip + margin * 2 / 3)
     }
 
     /// Returns whether the flow has waited without any packet for over half of [`Flow::get_stall_timeout`].

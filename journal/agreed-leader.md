@@ -6,7 +6,7 @@ to reach the relay, so each return of the uplink began with an election: a probe
 **Decision.** The order of the devices outlasts an outage, and the leader levels the repositories meanwhile. One device's probe answers for all, one device's outage makes all probe, and media yields to a neighbour's work.
 The wait for ties and the deadline for joining are deleted. [Sites](../docs/sites.md) has the rules.
 
-**The design needs a local network that outlasts the uplink.** `field-season.toml` takes both down together, and was not changed. Its sites still form anew in each window, and the one comparison below shows no gain for them.
+**The design needs a local network that outlasts the uplink.** `field-season.toml` takes both down together, and was not changed. Its sites still form anew in each window, and the comparisons below show no gain in their time.
 `has_permanent_lan = true` keeps the local network up, as in `workloads/shared-uplinks.toml`.
 
 ## Measurements
@@ -24,6 +24,8 @@ The four cores were reserved, but the machine was overloaded, and the generator 
 | One device with a ship's edits | 4,157, 5,093 | 1.02, 1.20 | 100% | 793 | 1.72 |
 
 The first window follows the daemons' start. There, ships went from 2.01 to 1.59 floors, and camps from 4.6 to **5.6** (8 samples; the link was detected after 616 ms, for a cause that was not traced).
+
+A ship of 16 from `large-site.toml`, whose local network returns with the uplink, took 1.97 floors before and 2.08 after, with invalid timings. Its bytes down fell from 4.54 times the floor's to 1.47.
 
 With seed 3901, on which the design was developed, three camps downloaded 4.11 times the floor's bytes before and 1.18 after. Their median was 455 ms, and a single device's 241.
 
@@ -72,7 +74,7 @@ and the relay divided the download among connections that had nothing to receive
 
 ## Open
 
-1. Measure on idle cores, with working directories and slow disks, and run `large-site.toml`. None of that was run after this change.
+1. Measure on idle cores, with working directories and slow disks, and run `large-site.toml` with all 32 daemons. None of that was run after this change.
 2. A site's probes are in phase, since its devices notice an outage together. With random phases, N devices would find the link after 1.25 / (N + 1) s on average, not 0.6 s, at no cost.
 3. Sixteen daemons that copy 330 MB of media to each other use 145 CPU s, as before. The profile is flat. Repeating queries every 500 ms instead of 20 still took 113 s for a shorter run, and was not kept. This load hid the regression of media in camps, which remains unexplained.
 4. Wants that remain from an earlier window are requested only after `Done`, which costs three or four round trips.

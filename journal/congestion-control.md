@@ -105,6 +105,8 @@ All are in virtual time, with the commands above.
 | A resumed sync of 122 kB each way on `vsat_tdma` | Time slots inflate the first estimates, and the jump overflowed the queue | The jump is at most twice the remembered capacity | Median 1.25, 1.06. With 1 MB down: 1.23, 1.09, and bytes 1.47, 1.18 |
 | The three bold rows above, as floors and drops | | The pooled verdicts | 1.48 and 30%, 1.31 and 26%; 1.40 and 16%, **1.48** and 17%; 1.58 and 22%, 1.39 and 19% |
 
+With these, the sweep passes on 4,000 seeds: 17 links miss its goal, and none exceeds its bound. A tester's real processes took 1.14 to 1.25 floors behind a policer with loss, and up to 1.82 before.
+
 The drops behind a relay's link did not return to 13%. Every variant that lowered them gave up the share beside cubic:
 
 | Variant | Drops in the first bold row | `cubic_vsat`, in floors |

@@ -56,7 +56,7 @@ pub(super) enum DisplacedBase {
     Prefix(Base),
     /// They share the most lines with the save, so their records decide.
     Similar {
-        bases: Vec<Base>,
+        records: Vec<Record>,
         /// Whether too many files were removed to read them all.
         is_incomplete: bool,
     },
@@ -122,7 +122,13 @@ impl Workdir {
             self.read_displacement()?,
             &mut DirectoryCache::new(&self.root),
         );
+        // A removed file may itself be an edited rename of one that an editor has loaded.
+        let inherited_base = (sources.iter())
+            .filter(|(path, _)| !renamed_paths.contains(path))
+            .filter_map(|(_, record)| record.earlier_bases.get_unknown_base())
+            .min();
         let has_removal = stored.is_some_and(|stored| stored.has_removal)
+            || inherited_base.is_some()
             || sources.iter().any(|(path, record)| {
                 !renamed_paths.contains(path)
                     && record.base.source_path == **path
@@ -148,12 +154,15 @@ impl Workdir {
                 record.is_some_and(|record| self.may_be_loaded(directories, path, &record))
             });
         }
-        if is_displacing && stored.is_none_or(|stored| stored.has_removal != has_removal) {
-            let mut bytes = Vec::new();
-            bytes.write_varint(match stored {
+        let is_changed = inherited_base.is_some()
+            || stored.is_none_or(|stored| stored.has_removal != has_removal);
+        if is_displacing && is_changed {
+            let id = match stored {
                 Some(stored) => stored.unknown_base.first_removal_id,
                 None => self.state.get_next_removal_id()?,
-            });
+            };
+            let mut bytes = Vec::new();
+            bytes.write_varint(inherited_base.map_or(id, |base| id.min(base.first_removal_id)));
             bytes.write_u8(has_removal.into());
             update.variables.push((Variable::Displacement, Some(bytes)));
         }
@@ -307,12 +316,12 @@ impl Workdir {
         }
         drop(sketches);
         ranking.sort_by_key(|(similarity, _)| *similarity);
-        let mut bases = Vec::new();
+        let mut records = Vec::new();
         for (_, path) in ranking.into_iter().take(MAX_SIMILAR_COUNT) {
-            bases.extend((self.state.get_removed_record(path)?).map(|record| record.base));
+            records.extend(self.state.get_removed_record(path)?);
         }
         Ok(Some(DisplacedBase::Similar {
-            bases,
+            records,
             is_incomplete: candidates.peek().is_some(),
         }))
     }

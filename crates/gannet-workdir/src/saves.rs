@@ -109,14 +109,14 @@ impl Workdir {
             }
             _ => return self.compare_with_bases(saved, &record.earlier_bases),
         };
-        let (mut bases, mut similar_bases) = (record.earlier_bases.clone(), Vec::new());
+        let (mut bases, mut similar_records) = (record.earlier_bases.clone(), Vec::new());
         let mut is_undecided = false;
         match displaced_base {
             Some(DisplacedBase::Prefix(base)) => bases = bases.with_oldest(base, path),
             Some(DisplacedBase::Similar {
-                bases,
+                records,
                 is_incomplete,
-            }) => (similar_bases, is_undecided) = (bases, is_incomplete),
+            }) => (similar_records, is_undecided) = (records, is_incomplete),
             None => {}
         }
         if saved.is_update_unread && !bases.has_known_base() {
@@ -133,8 +133,12 @@ impl Workdir {
             is_update_unread: false,
             ..*saved
         };
-        for base in similar_bases {
-            let bases = EarlierBases::default().with_oldest(base, path);
+        for removed in similar_records {
+            let older = (removed.earlier_bases).iter_with_paths(&removed.base.source_path);
+            let bases = ([removed.base.clone()].into_iter().chain(older))
+                .fold(EarlierBases::default(), |bases, base| {
+                    bases.with_oldest(base, path)
+                });
             if let found @ Some(StaleBase::Earlier { .. }) =
                 self.compare_with_bases(&read, &bases)?
             {

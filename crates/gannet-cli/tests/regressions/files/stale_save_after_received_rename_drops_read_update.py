@@ -1,9 +1,10 @@
 # Bug: saves12-1
-# Variants: --several
+# Variants: --several --renamed-twice
 """A colleague renames and edits a file, and some program reads it here. A buffer of the old name is then saved over it.
 The colleague's row must stay in a current file. Release 0.4.0 made that a conflict.
 
---several: the colleague also deletes tables that are nearer in size. --control: nothing reads the file.
+--several: the colleague also deletes tables that are nearer in size.
+--renamed-twice: an earlier edited rename arrives first, and is not read. --control: nothing reads the file.
 """
 
 from harness import *
@@ -18,8 +19,14 @@ sync_devices(alice, bob)
 buffer = bob.read_file("draft.csv")
 for name in other_names:
     (alice.directory / name).unlink()
-(alice.directory / "draft.csv").unlink()
-alice.write_file("counts.csv", buffer + b"100,alice\n")
+old_name = "draft.csv"
+if "--renamed-twice" in sys.argv:
+    (alice.directory / old_name).unlink()
+    old_name = "second draft.csv"
+    alice.write_file(old_name, buffer + b"100,alice\n")
+    sync_devices(alice, bob)
+(alice.directory / old_name).unlink()
+alice.write_file("counts.csv", buffer + b"100,alice\n" + b"101,alice\n" * (old_name != "draft.csv"))
 sync_devices(alice, bob)
 if not IS_CONTROL:
     bob.read_file("counts.csv")

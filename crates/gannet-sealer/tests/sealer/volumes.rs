@@ -80,6 +80,34 @@ fn volume_from_before_a_purge_is_purged_again() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn purge_on_a_full_volume_punches_holes_and_rewrites_the_pack_later() {
+    use gannet_sealer::{SealError, Sealer};
+    use gannet_store::{BlockStore, BlockStoreOptions};
+
+    let files = generate_files(0..3);
+    let (site, content) = seal_files(&files);
+    let options = BlockStoreOptions {
+        reserve_bytes: Some(1 << 60),
+        ..content.store.get_options().clone()
+    };
+    drop(content);
+    let store = BlockStore::open(&site.get_path("data"), options).unwrap();
+    let sealer = Sealer::open(store.clone(), Default::default()).unwrap();
+    let content = Content { store, sealer };
+    content.purge_files(&files[1..2], &[]).unwrap();
+    assert!(matches!(
+        content.sealer.flush(),
+        Err(SealError::NoSpace { .. })
+    ));
+    assert!(!files[1].is_in_any(&site.read_everything()));
+    drop(content);
+    let content = site.open();
+    content.sealer.flush().unwrap();
+    content.assert_sealed(&[files[0].clone(), files[2].clone()]);
+}
+
+#[test]
 fn scrub_finds_damage_and_truncation_and_a_purge_erases_the_damaged_pack() {
     let files = generate_files(0..3);
     for is_truncated in [false, true] {

@@ -62,6 +62,10 @@ def start_relay():
     relay.start()
 
 
+def list_operation_ids(device):
+    return {entry["id"] for entry in device.get_json("log").get("operations", [])}
+
+
 def audit_verdict(device, source):
     """Requires the relay to have each operation of `device`, and each of its working files that is still current."""
     counts[f"audited {source}"] += 1
@@ -74,7 +78,7 @@ def audit_verdict(device, source):
         shutil.rmtree(directory, ignore_errors=True)
     shutil.copytree(root / "observer-home", observer.home)
     observer.run("clone", url, observer.directory, "--timeout", 30)
-    operation_ids = [{entry["id"] for entry in node.get_json("log").get("operations", [])} for node in (device, observer)]
+    operation_ids = [list_operation_ids(node) for node in (device, observer)]
     if operation_ids[0] - operation_ids[1]:
         fail(f"{device.root.name} is safe by {source}, and the relay lacks {len(operation_ids[0] - operation_ids[1])} operations")
     current = {(entry["path"], entry["size"]) for entry in observer.get_json("ls")["files"]}
@@ -214,16 +218,19 @@ def adopt_copy(device):
     shutil.rmtree(root / "adopter", ignore_errors=True)
     if device.get_json("status").get("uncommitted") != []:
         return
-    adopter, link = Device(root, "adopter"), devices[0].get_json("invite", "create", "--role", "reader").get("link")
-    run_sync(devices[0])
+    adopter, invitation = Device(root, "adopter"), devices[0].get_json("invite", "create", "--role", "reader")
+    link = next(value for value in invitation.values() if str(value).startswith("gannet://join/"))
     shutil.copytree(device.directory, adopter.directory, ignore=shutil.ignore_patterns(".gannet"))
-    earlier = set(adopter.get_tree().values())
-    if link and adopter.run("join", link, "--into", adopter.root, "--adopt").returncode == 0:
-        counts["adopted"] += 1
-        if adopter.get_json("status")["verdict"] == "safe":
-            audit_verdict(adopter, "status")
-        if unknown := earlier - set(adopter.get_tree().values()) - seen_digests:
-            fail(f"the adoption dropped {len(unknown)} files that no device has committed")
+    copied_ids = list_operation_ids(device)
+    run_sync(devices[0])
+    if adopter.run("join", link, "--into", adopter.root, "--adopt").returncode == 0:
+        counts["adoptions"] += 1
+        status = adopter.get_json("status")
+        # Former conflict copies count as new files (adopt13-1), and so do versions whose key has not arrived.
+        edits = [edit for edit in status["uncommitted"] if ".conflict-" not in edit["path"]]
+        has_keys = all(problem["kind"] != "waiting_for_key" for problem in status["problems"])
+        if edits and has_keys and copied_ids <= list_operation_ids(adopter):
+            fail(f"the adoption takes committed versions for edits: {edits[:3]}")
 
 
 def run_daemon(device):
@@ -268,7 +275,7 @@ STEP_WEIGHTS = {
     reset_relay: 3,
     restore_state: 2,
     lose_index: 4,
-    adopt_copy: 1,
+    adopt_copy: 3,
     run_daemon: 3,
 }
 select_binary("relay")
@@ -281,10 +288,8 @@ for member in [*devices[1:], observer]:
 devices[0].run("sync", expected=(0,))
 for member in devices[1:]:
     member.run("clone", url, member.directory, expected=(0,))
-seen_digests = set()
 for _ in range(step_count):
     step, device = rng.choices(list(STEP_WEIGHTS), list(STEP_WEIGHTS.values()))[0], rng.choice(devices)
-    seen_digests |= set(device.get_tree().values())
     step(device)
     counts["steps"] += 1
     status = device.get_json("status")

@@ -169,9 +169,10 @@ pub fn rewrite_truncated_edits(device: &Device) -> Result<()> {
         {
             fs::write(&path, generate_content(&version))?;
             File::open(&path)?.sync_all()?;
+            device.storage.sync_all()?;
         }
     }
-    device.storage.sync_all()
+    Ok(())
 }
 
 fn interrupt_servers(fleet: &Fleet, load: Load, is_finished: &AtomicBool) -> Result<()> {

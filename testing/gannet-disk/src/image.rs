@@ -38,17 +38,21 @@ impl Image {
             fs::remove_dir_all(&self.directory)?;
         }
         fs::create_dir(&self.directory)?;
-        self.sync_tree(root)
+        self.copy_tree(root, false)
     }
 
     /// Makes the whole tree at `root` durable.
     pub fn sync_tree(&self, root: &Path) -> io::Result<()> {
+        self.copy_tree(root, true)
+    }
+
+    fn copy_tree(&self, root: &Path, may_have_locks: bool) -> io::Result<()> {
         for (key, path) in list_tree(root)? {
             let synced = match key.starts_with('d') {
                 true => self.sync_directory(&path),
                 false => File::open(&path).and_then(|file| {
                     let synced = self.sync_file(&file, true);
-                    if is_open_database(&path) {
+                    if may_have_locks && is_open_database(&path) {
                         // Closing the descriptor would release this process's SQLite locks on the file.
                         std::mem::forget(file);
                     }

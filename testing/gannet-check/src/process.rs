@@ -121,9 +121,12 @@ impl Process {
         read_file(&self.stdout)
     }
 
-    /// Returns the end of stderr.
-    pub fn read_stderr(&self) -> Result<String> {
-        let bytes = read_file(&self.stderr)?;
+    /// Returns the end of stderr, followed by the signal that has ended the process, if any.
+    pub fn read_stderr(&mut self) -> Result<String> {
+        let mut bytes = read_file(&self.stderr)?;
+        if let Some(signal) = self.child.try_wait()?.and_then(|status| status.signal()) {
+            bytes.extend(format!("[signal {signal}]").bytes());
+        }
         Ok(String::from_utf8_lossy(&bytes[bytes.len().saturating_sub(MAX_STDERR_LENGTH)..]).into())
     }
 }

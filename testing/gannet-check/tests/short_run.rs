@@ -80,7 +80,7 @@ fn one_fleet_keeps_every_promise_with_holds_previews_and_purges() {
 }
 
 #[test]
-#[ignore = "flush13-1 fails some fleets"]
+#[ignore = "one of 30,000 commands ended by an unknown signal; see journal/checks-of-0.5.0.md"]
 fn one_fleet_keeps_every_promise_through_power_loss_and_disk_errors() {
     check_scenario(
         "disks",

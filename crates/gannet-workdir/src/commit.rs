@@ -467,9 +467,17 @@ impl<'a> Committer<'a> {
                 {
                     *count = count.saturating_sub(1);
                 }
-                let (earlier_bases, is_renamed) =
+                let (mut earlier_bases, is_renamed) =
                     (self.examiner.rename_sources).inherit_earlier_bases(candidate, &digest);
                 if is_renamed {
+                    // An editor may still have the file that was removed from this path.
+                    if let Some((removed, false)) =
+                        self.examiner.workdir.state.get_removed_file(&path)?
+                        && *removed.content.get_digest() != digest
+                        && earlier_bases.get_unknown_base().is_some()
+                    {
+                        earlier_bases = earlier_bases.with_oldest(removed.base, &path);
+                    }
                     // The link of the old name goes with its record.
                     (self.examiner.workdir).link_renamed_file(
                         &path,

@@ -251,7 +251,7 @@ impl State {
         })
     }
 
-    /// Visits each removed record from `first_id` on, unless provably nothing had read its file.
+    /// Visits each removed record from `first_id` on, unless provably nothing had read any version of its file.
     pub fn for_each_removed_record(
         &self,
         first_id: u64,
@@ -262,9 +262,10 @@ impl State {
                 .prepare_cached("SELECT path, record FROM removed_files WHERE rowid >= ?")?;
             let mut rows = query.query([first_id as i64])?;
             while let Some(row) = rows.next()? {
-                let (path, record) = get_columns(row)?;
-                if !is_removed_unread(record) {
-                    visit(path, decode_record(path, record.to_vec())?);
+                let (path, bytes) = get_columns(row)?;
+                let record = decode_record(path, bytes.to_vec())?;
+                if !is_removed_unread(bytes) || record.earlier_bases.has_known_base() {
+                    visit(path, record);
                 }
             }
             Ok(())

@@ -1,10 +1,11 @@
 # Bug: saves12-1
-# Variants: --several --renamed-twice
+# Variants: --several --renamed-twice --updated
 """A colleague renames and edits a file, and some program reads it here. A buffer of the old name is then saved over it.
 The colleague's row must stay in a current file. Release 0.4.0 made that a conflict.
 
 --several: the colleague also deletes tables that are nearer in size.
---renamed-twice: an earlier edited rename arrives first, and is not read. --control: nothing reads the file.
+--renamed-twice: an earlier edited rename arrives first, and is not read. --updated: an update does.
+--control: nothing reads the file.
 """
 
 from harness import *
@@ -20,6 +21,9 @@ buffer = bob.read_file("draft.csv")
 for name in other_names:
     (alice.directory / name).unlink()
 old_name = "draft.csv"
+if "--updated" in sys.argv:
+    alice.write_file(old_name, buffer + b"99,earlier\n")
+    sync_devices(alice, bob)
 if "--renamed-twice" in sys.argv:
     (alice.directory / old_name).unlink()
     old_name = "second draft.csv"

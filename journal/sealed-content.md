@@ -15,7 +15,7 @@ All times are single runs on a virtual machine of 32 cores at a load average of 
 | A cold photograph | | 1 request, 0.18 s against 0.05 s from the cache | 1 request |
 | Cold 260 MB; 60 photographs | | 57; 29 requests, no byte too many; 1.8; 1.6 s against 0.7; 0.5 s | See below |
 | Cold 1,500 small files | | 13 requests, 1.4 s against 0.8 s (a debug build) | |
-| Writes per GB of content, repositories equally active | | 29 | 16 with full packs |
+| Writes per GB of content, repositories equally active; by Zipf's law | | 29; 39 | 16 with full packs |
 | Ingest on 8 volumes of 200 MB/s, in the store | 141 MB/s (whole relay) | 821 to 1,212 in six runs, median 1,120 | 1,460 for its batches; 1,600 |
 | Erasing one file beside 100 million entries | A scan of the index: 2 minutes, scaled from 3 million | 0.2 s, 3 reads and 4 writes | 1 read and 3 writes |
 | Index at 100 million entries | | 59 bytes each, opened in 24 ms, at most 159 MB of memory | 44 bytes of fields |
@@ -57,7 +57,7 @@ The customer's 4,000 repositories get 85 GB a day, so 50 writes per GB are one w
 | `--spool-age` | Equal activity: writes, reads per GB; spool | Zipf |
 |---|---|---|
 | 1 day | 56.5, 46; 33 GB | 55.9, 75; 17 GB |
-| 2 days | 29.2, 2; 69 GB | Not measured |
+| 2 days | 29.2, 2; 69 GB | 38.5, 34; 28 GB |
 
 History adds about 9 writes per GB. The default is two days, which meets the goal. It saves about 30 cents a month, and doubles what a lost machine takes with it, so one day is a fair choice too.
 The counted 16 days include few merges at two days, so its reads are below the steady state. Spool files that all repositories share could be uploaded every few minutes for the same number of writes, but a purge would have to rewrite those too. That was not built.
@@ -103,8 +103,11 @@ One write job took 16 MiB to one volume. It now takes 32 MiB per volume, on a th
 - A pack that a lost relay had dropped and not deleted stayed until the daily audit.
 - A truncated pack has no whole last chunk, so its intact blocks were fetched for ever, without delay. The independent tester found that.
 
+The fixtures of releases 0.1.0 to 0.4.0 were each sealed once with `relay flush`, and had the same bytes after their index was deleted. No test repeats that.
+
 ## Open
 
+- A relay without a bucket logs "cannot seal" and retries while its volumes are too full for a pack. That state was not run under load.
 - Retention rewrites a pack of 64 MiB for one released version. Waiting for more garbage would be cheaper, but released bytes would stay.
 - An erasure still walks all roots of its repository, in the index, and a round lists all its packs.
 - A failed upload wastes its pack, and a stop waits for running uploads.

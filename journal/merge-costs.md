@@ -58,12 +58,9 @@ in about 1,200 CSV histories (most with chunks of a few bytes) and 1,270 databas
 
 ## What stands in the way
 
-- **GeoPackages with many editors** are linear, at about 8 ms per version: each is decrypted and compared, all its pages are checked, and its schema is parsed. Pages that equal the reference's could reuse its checks.
-- **A correction in a large CSV file** takes 24 CPU s and 390 MB in the check for stale saves (`origin::columns`), which is no merge.
+- **GeoPackages with many editors** are linear, at about 8 ms per version: each is decrypted and compared, all its pages are checked, and its schema is parsed. Pages that equal the reference's could reuse its checks. Neither this nor the bytes that the first merge of a large GeoPackage writes has been worked on since: with 40 editors, two rounds took 0.80 and 1.47 CPU s on a loaded machine.
 - **Edits far apart in one version** hash every record between them, and the library builds a table of those.
 - **A save of a merged file,** or of a file with rows beside a merge that changed keys, still visits every merged file. A new process does so once: an unchanged `sync` beside 4,000 takes 0.4 CPU s.
-- **The catch-up and a rename of 100,000 files** are bound by the calls per file, which are spread over the checks for writers, the unread links, the attributes and single-row reads of the state. That needs the planner and installer to be redesigned.
-- **The daemon's catch-up got slower and larger,** although its quadratic deadline is gone. Other changes landed in the same build, and the cause was not looked for.
-- **An append to an open log** is still read about four times by its sender: for the prefix test, the import, the search for secrets and the final check. Its receiver still copies the file. Neither was attempted.
+- **The catch-up, a rename of 100,000 files, an append to an open log and a correction in a large CSV file** are continued in [checkout-stages.md](checkout-stages.md).
 - **An edited workbook** is still searched whole.
 - **Polling of open files** on macOS and Windows has only a unit test.

@@ -29,7 +29,7 @@ const MAX_UNLOCKED_BYTES: u64 = 4 << 20;
 /// The new content in each window.
 const WINDOW_BYTES: u64 = 1 << 20;
 /// The longest text that is certain to be whole in some window.
-const OVERLAP_BYTES: usize = 64 << 10;
+pub const WINDOW_OVERLAP_BYTES: usize = 64 << 10;
 const XZ_MAGIC: &[u8] = b"\xfd7zXZ\0";
 const ZSTD_MAGIC: &[u8] = b"\x28\xb5\x2f\xfd";
 
@@ -50,7 +50,7 @@ pub fn visit_windows(mut source: impl Read, visit: &mut dyn FnMut(&[u8])) -> io:
             return Ok(());
         }
         let mark_length = if is_utf16(&window) { 2 } else { 0 };
-        window.drain(mark_length..window.len() - OVERLAP_BYTES);
+        window.drain(mark_length..window.len() - WINDOW_OVERLAP_BYTES);
     }
 }
 

@@ -28,14 +28,14 @@ mod sketch;
 mod sqlite;
 
 pub use self::{
-    archive::{visit_archive_members, visit_windows},
+    archive::{WINDOW_OVERLAP_BYTES, visit_archive_members, visit_windows},
     earlier_bases::{EarlierBases, UnknownBase},
     graph::VersionGraph,
     keys::may_reuse_keys,
     naming::{LiveVersion, Named, select_named},
     origin::{
-        Difference, MAX_COMPARED_BYTES, MissingRecords, Origin, RecordedSave, SaveEvidence,
-        StaleSave, UpdateChanges, find_origin, reduce_texts,
+        Difference, MAX_COMPARED_BYTES, MAX_UNREDUCED_BYTES, MissingRecords, Origin, RecordedSave,
+        SaveEvidence, StaleSave, UpdateChanges, find_origin, is_mostly_shared, reduce_texts,
     },
     renames::{PathMatch, pair_paths},
     rewrites::list_rewritten_paths,

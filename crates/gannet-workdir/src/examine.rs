@@ -2,6 +2,7 @@
 
 mod growing;
 mod secrets;
+mod stable_input;
 
 use std::{
     collections::{BTreeSet, HashSet},
@@ -104,6 +105,8 @@ struct Source<'a> {
     stat: FileStat,
     /// If present, reading fails as soon as `file` has other metadata.
     required_stat: Option<FileStat>,
+    /// Whether reading fails unless `file` starts with its recorded version. That version must be smaller, and `stat.size` above [`MAX_UNCHUNKED_BYTES`].
+    must_be_append: bool,
 }
 
 enum Failure {
@@ -293,6 +296,7 @@ impl Examiner<'_> {
             file,
             stat: issue_stat(file, stat, self.clock_ns)?,
             required_stat: Some(stat),
+            must_be_append: false,
         };
         let (result, digest) = self.read_source(source, candidate, alternatives)?;
         let result = self.add_stale_base(result, file, candidate, is_update_unread)?;
@@ -335,6 +339,7 @@ impl Examiner<'_> {
             file,
             stat,
             required_stat: None,
+            must_be_append: false,
         };
         let (result, _) = self.read_source(source, candidate, alternatives)?;
         Ok(result.with_database(fields))
@@ -350,11 +355,11 @@ impl Examiner<'_> {
         match source.stat.size <= MAX_UNCHUNKED_BYTES as u64 {
             true => self.read_small_file(source, candidate, alternatives),
             false => match self.read_large_file(source, candidate, alternatives)? {
-                (ExaminationResult::Changed { .. }, digest)
+                (ExaminationResult::Changed { .. }, digest, prefix_bytes)
                     if self.workdir.search_file(
                         &candidate.path,
                         source.file,
-                        source.stat.size,
+                        prefix_bytes..source.stat.size,
                         &digest,
                     )?? =>
                 {
@@ -363,7 +368,7 @@ impl Examiner<'_> {
                         digest,
                     ))
                 }
-                result => Ok(result),
+                (result, digest, _) => Ok((result, digest)),
             },
         }
     }
@@ -419,12 +424,13 @@ impl Examiner<'_> {
                 || measure_compressed(bytes) < MIN_IMPORTED_BLOCK_BYTES)
     }
 
+    /// Also returns the size of the recorded version if the file is known to start with that, and otherwise 0.
     fn read_large_file(
         &self,
         source @ Source { file, stat, .. }: Source,
         candidate: &Candidate,
         alternatives: &Alternatives,
-    ) -> Result<(ExaminationResult, Digest), Failure> {
+    ) -> Result<(ExaminationResult, Digest, u64), Failure> {
         let record = candidate.record.as_ref();
         // Hashing alone is several times faster than storing, so it goes first if it may suffice.
         if record.is_some_and(|record| record.stat.size == stat.size)
@@ -446,19 +452,26 @@ impl Examiner<'_> {
                 result => result,
             };
             if let Some(result) = result {
+                if source.must_be_append
+                    && !record.map_or(Ok(false), |record| record.is_prefix_of(file))?
+                {
+                    return Err(Failure::Unstable);
+                }
                 self.progress.add_bytes(stat.size);
-                return Ok((result, digest));
+                return Ok((result, digest, 0));
             }
         }
-        let mut input = StableInput {
-            source,
-            progress: &self.progress,
-            remaining_bytes: stat.size,
-        };
+        // Only a text is searched for secrets, so the check of any other file would save nothing.
+        let prefix = record.filter(|record| (1..stat.size).contains(&record.stat.size));
+        let is_checked =
+            source.must_be_append || prefix.is_some() && crate::text::is_text_file(file)?;
+        let mut input =
+            stable_input::StableInput::new(source, prefix.filter(|_| is_checked), &self.progress);
         let content = self.write_version(candidate, file, |writer, previous| {
-            input.source.file.rewind().map_err(ContentError::Input)?;
+            { file }.rewind().map_err(ContentError::Input)?;
             Ok(writer.write_blocks(&mut input, previous)?.0)
         })?;
+        let prefix_bytes = input.confirm_append()?.unwrap_or(0);
         Ok((
             self.describe_change(
                 Content::Blocks(content.clone()),
@@ -467,6 +480,7 @@ impl Examiner<'_> {
                 candidate,
             ),
             content.digest,
+            prefix_bytes,
         ))
     }
 
@@ -728,31 +742,6 @@ pub(super) fn compute_prefix_digest(mut file: &File, length: u64) -> io::Result<
     file.rewind()?;
     let mut hasher = blake3::Hasher::new();
     Ok(hasher.update_reader(file.take(length))?.finalize().into())
-}
-
-/// Yields exactly the bytes of a [`Source`], and fails as soon as they are known to have changed.
-struct StableInput<'a> {
-    source: Source<'a>,
-    progress: &'a ProgressCounter<'a>,
-    remaining_bytes: u64,
-}
-
-impl Read for StableInput<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let Source {
-            file,
-            required_stat,
-            ..
-        } = self.source;
-        let length = file.take(self.remaining_bytes).read(buffer)?;
-        let is_short = length == 0 && self.remaining_bytes > 0 && !buffer.is_empty();
-        if is_short || required_stat.is_some() && Some(file.read_stat()?) != required_stat {
-            return Err(io::ErrorKind::WouldBlock.into());
-        }
-        self.remaining_bytes -= length as u64;
-        self.progress.add_bytes(length as u64);
-        Ok(length)
-    }
 }
 
 impl From<io::Error> for Failure {

@@ -12,8 +12,8 @@ use gannet_local::{FileEntry, Tree};
 use gannet_model::{Base, ContentRef, TreePath, VersionRef};
 use gannet_platform::vfs::File;
 use gannet_workdir_rules::{
-    EarlierBases, MAX_COMPARED_BYTES, MissingRecords, Origin, RecordedSave, SaveEvidence,
-    StaleSave, find_origin, reduce_texts,
+    EarlierBases, MAX_COMPARED_BYTES, MAX_UNREDUCED_BYTES, MissingRecords, Origin, RecordedSave,
+    SaveEvidence, StaleSave, find_origin, is_mostly_shared, reduce_texts,
 };
 
 use super::{
@@ -67,8 +67,8 @@ struct Evidence<'a> {
     /// The record's base, then the earlier ones. The content of one that the history lacks is unknown.
     bases: Vec<Option<BaseContent>>,
     recorded_save: Option<RecordedSave>,
-    /// The saved content and the bases, if one of them is too large to compare whole.
-    reduced_texts: OnceCell<Vec<Option<Vec<u8>>>>,
+    /// The saved content and the bases, if they are large and differ little, or one is too large to compare whole.
+    reduced_texts: OnceCell<Option<Vec<Option<Vec<u8>>>>>,
     /// Why the saved file or a base could not be read, if a later attempt may succeed.
     system_failure: Cell<Option<WorkdirError>>,
 }
@@ -360,13 +360,21 @@ impl Evidence<'_> {
     /// Returns the saved content for `index` 0, and else that of the base at `index - 1`.
     fn read_version(&self, index: usize) -> Option<Vec<u8>> {
         let sizes = [vec![self.saved.size], self.list_base_sizes()].concat();
-        if sizes.iter().any(|size| *size > MAX_COMPARED_BYTES) {
+        let max_size = sizes.iter().copied().max().unwrap_or(0);
+        if max_size > MAX_UNREDUCED_BYTES {
             let texts = (self.reduced_texts).get_or_init(|| {
-                reduce_texts(sizes.len(), |index, output| {
+                let texts = reduce_texts(sizes.len(), |index, output| {
                     self.write_version(index, output)
-                })
+                });
+                let is_used = match max_size > MAX_COMPARED_BYTES {
+                    true => texts[0].is_some(),
+                    false => texts
+                        .iter()
+                        .all(|text| text.as_deref().is_some_and(is_mostly_shared)),
+                };
+                is_used.then_some(texts)
             });
-            if texts[0].is_some() {
+            if let Some(texts) = texts {
                 return texts[index].clone();
             }
         }

@@ -145,6 +145,13 @@ pub(super) struct State {
     pub unread_links: UnreadLinks,
 }
 
+impl StateUpdate {
+    /// Returns whether the removed record of `path` needs only the flag that nothing had read its file.
+    fn is_plainly_unread(&self, path: &TreePath) -> bool {
+        self.unread_paths.contains(path) && !self.refused_deletions.contains(path)
+    }
+}
+
 impl State {
     pub fn open(path: &Path) -> Result<Self> {
         Ok(Self {
@@ -556,7 +563,10 @@ impl State {
         update: &'a StateUpdate,
     ) -> Result<Vec<(&'a TreePath, Record)>> {
         let removals = update.records.iter().filter(|(_, record)| record.is_none());
-        let paths = Vec::from_iter(removals.map(|(path, _)| path));
+        let paths = removals
+            .map(|(path, _)| path)
+            .filter(|path| !update.is_plainly_unread(path));
+        let paths = Vec::from_iter(paths);
         if paths.is_empty() || update.unread_paths.is_empty() && !self.unread_links.has_directory()
         {
             return Ok(Vec::new());
@@ -685,6 +695,7 @@ fn write_update(connection: &Connection, update: &StateUpdate) -> rusqlite::Resu
                 bytes.extend(compute_checksum(path.as_bytes(), bytes));
                 replace.execute((path.as_str(), &*bytes))?
             }
+            None if update.is_plainly_unread(path) => archive_unread_record(connection, path)?,
             None => {
                 archive.execute([path.as_str()])?;
                 delete.execute([path.as_str()])?
@@ -702,7 +713,8 @@ fn write_update(connection: &Connection, update: &StateUpdate) -> rusqlite::Resu
     commit_tables::write_update(connection, update)?;
     record_log::write_update(connection, update)?;
     let mut settle = connection.prepare_cached("DELETE FROM pending WHERE path = ?")?;
-    for path in &update.settled {
+    let has_pending = (connection.prepare_cached("SELECT 1 FROM pending")?).exists([])?;
+    for path in update.settled.iter().filter(|_| has_pending) {
         settle.execute([path.as_str()])?;
     }
     let mut defer = connection.prepare_cached("REPLACE INTO pending VALUES (?, ?)")?;
@@ -736,6 +748,26 @@ fn write_update(connection: &Connection, update: &StateUpdate) -> rusqlite::Resu
         };
     }
     Ok(())
+}
+
+/// Moves the record of `path` to the removed ones, with the flag that nothing had read its file.
+fn archive_unread_record(connection: &Connection, path: &str) -> rusqlite::Result<usize> {
+    let mut delete =
+        connection.prepare_cached("DELETE FROM files WHERE path = ? RETURNING record")?;
+    let Some(mut bytes) =
+        (delete.query_row([path], |row| row.get(0).map(SecretBytes))).optional()?
+    else {
+        return Ok(0);
+    };
+    // A damaged record keeps its wrong checksum.
+    if let Some((record, checksum)) = bytes.0.split_last_chunk_mut()
+        && *checksum == compute_checksum(path.as_bytes(), record)
+    {
+        set_removed_unread(record);
+        *checksum = compute_checksum(path.as_bytes(), record);
+    }
+    (connection.prepare_cached("REPLACE INTO removed_files VALUES (?, ?)")?)
+        .execute((path, &bytes.0))
 }
 
 fn get_columns<'a>(row: &'a Row) -> rusqlite::Result<(&'a str, &'a [u8])> {

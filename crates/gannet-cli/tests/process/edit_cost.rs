@@ -75,12 +75,7 @@ fn commit_does_not_read_the_seals_of_earlier_removals() {
         alice.write_file("first", command);
         alice.run_ok(&["sync"]);
         alice.write_file("second", command);
-        let commit = alice.spawn(&["commit"]);
-        let id = WaitId::Pid(Pid::from_raw(commit.get_id() as i32).unwrap());
-        waitid(id, WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).unwrap();
-        let read_bytes = count_read_bytes(&commit);
-        commit.wait().assert_status(0);
-        read_bytes
+        measure_commit_reads(&alice)
     };
     // The seals of these removals take over 300 kB.
     let (before, after) = (
@@ -88,4 +83,71 @@ fn commit_does_not_read_the_seals_of_earlier_removals() {
         measure_commit("remove", &keys[..50]),
     );
     assert!(after < before + 300_000, "{before} bytes, then {after}");
+}
+
+/// Runs `gannet commit`, and returns the bytes that it read.
+fn measure_commit_reads(device: &Device) -> u64 {
+    let commit = device.spawn(&["commit"]);
+    let id = WaitId::Pid(Pid::from_raw(commit.get_id() as i32).unwrap());
+    waitid(id, WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).unwrap();
+    let read_bytes = count_read_bytes(&commit);
+    commit.wait().assert_status(0);
+    read_bytes
+}
+
+fn generate_table(row_count: u64) -> String {
+    let rows = (0..row_count).map(|id| {
+        format!(
+            "{id},{},{}\n",
+            id * 7919 % 100_003,
+            id * 104_729 % 1_000_003
+        )
+    });
+    String::from_iter(["id,north,east\n".to_owned()].into_iter().chain(rows))
+}
+
+#[test]
+fn commit_of_an_append_reads_the_log_once_whether_it_is_open_or_closed() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    let table = generate_table(1_000_000);
+    alice.write_file("station.log", &table);
+    alice.run_ok(&["sync"]);
+    for is_open in [true, false] {
+        let mut log = Some(
+            fs::File::options()
+                .append(true)
+                .open(alice.directory.join("station.log"))
+                .unwrap(),
+        );
+        std::io::Write::write_all(log.as_mut().unwrap(), b"new,line,here\n").unwrap();
+        log.take_if(|_| !is_open);
+        let read_bytes = measure_commit_reads(&alice);
+        assert!(
+            read_bytes < table.len() as u64 * 3 / 2,
+            "{read_bytes} bytes"
+        );
+        sync_all(&[&alice, &bob]);
+        assert!(bob.read_files() == alice.read_files());
+    }
+}
+
+#[test]
+fn large_table_tells_a_correction_from_a_stale_save() {
+    for (own_row, expected_row_count) in [("received,1,3\n", 1), ("own,8,9\n", 2)] {
+        let environment = Environment::new();
+        let relay = environment.start_relay("relay");
+        let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+        let table = generate_table(500_000);
+        alice.write_file("track.csv", &table);
+        sync_all(&[&alice, &bob]);
+        bob.write_file("track.csv", format!("{table}received,1,2\n"));
+        sync_all(&[&bob, &alice]);
+        alice.read_text("track.csv");
+        alice.write_file("track.csv", format!("{table}{own_row}"));
+        sync_all(&[&alice, &bob]);
+        let text = bob.read_text("track.csv").unwrap();
+        assert_eq!(text[table.len()..].lines().count(), expected_row_count);
+    }
 }

@@ -21,7 +21,7 @@ use rawzip::{CompressionMethod, ZipArchive, ZipFileHeaderRecord, ZipSliceArchive
 
 pub use self::{
     changes::{Difference, RecordedSave, UpdateChanges},
-    reduction::reduce_texts,
+    reduction::{MAX_UNREDUCED_BYTES, is_mostly_shared, reduce_texts},
 };
 use self::{
     columns::Tables,

@@ -15,6 +15,13 @@ const GROUP_LINE_COUNT: u64 = 64;
 const MAX_GROUP_BYTES: usize = 1 << 20;
 /// The leading bytes of each version that are always kept, for the header of a table.
 const HEAD_BYTES: usize = 1 << 20;
+/// The largest text for which a reduction saves too little to be tried.
+pub const MAX_UNREDUCED_BYTES: u64 = 8 << 20;
+
+/// Returns whether the leading bytes make up most of `reduced_text`. It then resembles another such version as the whole texts do.
+pub fn is_mostly_shared(reduced_text: &[u8]) -> bool {
+    (HEAD_BYTES..HEAD_BYTES * 5 / 4).contains(&reduced_text.len())
+}
 
 /// Splits what is written to it into groups of lines, at boundaries that depend only on the content.
 struct GroupWriter<F> {

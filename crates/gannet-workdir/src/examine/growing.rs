@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use gannet_content::MAX_UNCHUNKED_BYTES;
 use gannet_model::FileSet;
 use gannet_platform::vfs::{self as fs, File};
 
@@ -68,6 +69,32 @@ impl Examiner<'_> {
             None => None,
         };
         let size = line_end.unwrap_or(stat.size);
+        let source = Source {
+            file,
+            stat: FileStat {
+                size,
+                ..stat.to_untrusted()
+            },
+            required_stat: None,
+            must_be_append: false,
+        };
+        // A large log is read once: its import checks that it starts with the recorded version.
+        if (candidate.record.as_ref()).is_some_and(|record| {
+            record.stat.inode == stat.inode
+                && (MAX_UNCHUNKED_BYTES as u64..size).contains(&record.stat.size)
+        }) {
+            match self.read_source(
+                Source {
+                    must_be_append: true,
+                    ..source
+                },
+                candidate,
+                alternatives,
+            ) {
+                Err(Failure::Unstable) => {}
+                result => return result.map(|(result, _)| result),
+            }
+        }
         let is_appended = match candidate
             .record
             .as_ref()
@@ -81,14 +108,6 @@ impl Examiner<'_> {
         if !is_appended {
             return Err(Failure::Unstable);
         }
-        let source = Source {
-            file,
-            stat: FileStat {
-                size,
-                ..stat.to_untrusted()
-            },
-            required_stat: None,
-        };
         let (result, digest) = self.read_source(source, candidate, alternatives)?;
         match compute_prefix_digest(file, size)? == digest {
             true => Ok(result),

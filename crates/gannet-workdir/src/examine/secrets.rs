@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeSet,
     io::{self, Cursor, Read, Seek, Write},
+    ops::Range,
     path::PathBuf,
 };
 
@@ -14,7 +15,7 @@ use gannet_model::{
     secret_text::{EmbeddedSecret, SecretCollector, is_utf16},
 };
 use gannet_platform::vfs::{self as fs, File, TemporaryFile};
-use gannet_workdir_rules::{visit_archive_members, visit_windows};
+use gannet_workdir_rules::{WINDOW_OVERLAP_BYTES, visit_archive_members, visit_windows};
 
 use super::compute_prefix_digest;
 use crate::{
@@ -91,7 +92,7 @@ impl Workdir {
         let search = |mut file: &File, size: u64| {
             if size > MAX_UNCHUNKED_BYTES as u64 {
                 let digest = compute_prefix_digest(file, size)?;
-                return self.search_file(&change.path, file, size, &digest);
+                return self.search_file(&change.path, file, 0..size, &digest);
             }
             let mut content = Vec::new();
             file.rewind()?;
@@ -122,12 +123,16 @@ impl Workdir {
         self.search_with_cache(path, digest, collect, || true)
     }
 
-    /// Like [`Self::search_content`] for `file`, which has `size` bytes. Binary content is searched only in [`TEXT_CONTAINERS`].
+    /// Like [`Self::search_content`] for `file`, which has `size` bytes, of which the first `prefix_bytes` are a version in the
+    /// history. Binary content is searched only in [`TEXT_CONTAINERS`].
     pub(super) fn search_file(
         &self,
         path: &str,
         file: &File,
-        size: u64,
+        Range {
+            start: prefix_bytes,
+            end: size,
+        }: Range<u64>,
         digest: &Digest,
     ) -> io::Result<Result<bool>> {
         let collect = |collector: &mut SecretCollector| {
@@ -139,8 +144,14 @@ impl Workdir {
                     .is_some_and(|rest| rest.starts_with(signature))
             });
             if !head.contains(&0) || is_container || is_utf16(&head) {
-                file.rewind()?;
-                visit_windows(file.take(size), &mut |text| collector.search(text))?;
+                // Only its first bytes show that a text is UTF-16.
+                let start = if is_utf16(&head) {
+                    0
+                } else {
+                    prefix_bytes.saturating_sub(WINDOW_OVERLAP_BYTES as u64)
+                };
+                file.seek(io::SeekFrom::Start(start))?;
+                visit_windows(file.take(size - start), &mut |text| collector.search(text))?;
             }
             search_members(collector, file, size)
         };

@@ -258,6 +258,8 @@ impl FileManager<'_> {
                         outcome.timeout_count = timeout_count + 1;
                         outcome.timeout_time = Some(SystemTime::now());
                     }
+                } else {
+                    break;
                 }
             }
             new.insert(path.to_string(), outcome);

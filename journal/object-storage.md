@@ -26,7 +26,7 @@ The bucket is SeaweedFS 4.18 on loopback behind `gannet-bucket`'s proxy, at 100 
 | Cold catch-up of 1,890 segments in 7 of 4,000 repositories, disk reads with a warm index | 1,916, 1,919, 1,916 | 10, 11, 9 | 7 |
 | The same right after a start with an empty page cache | 1,989, 1,990, 1,987 | 101, 82, 75 | |
 
-- A push makes no request. The relay of the second column was given `--spool-age 1s`, 86,400 times the default's rate of rounds, so that sealing ran beside the pushes. Files were 6 to 8 ms slower in both runs; the cause was not measured.
+- A push makes no request. The relay of the second column was given `--spool-age 1s`, so that sealing ran beside the pushes. Files were 6 to 8 ms slower in both runs; the cause was not measured.
 - **Miss: 20 reads right after a start.** An unchanged sync of the same 7 repositories then costs 75 to 100 reads, all in SQLite, for their states. Only a state that is stored in one piece would remove them.
 - The 9 to 11 reads are the best case, with one pack per shard. A relay that has run for long has a logarithmic number of packs per shard and of recent packs, and needs a read for each that has the repository. That was not measured.
 - The time to serve a repository grows with that repository, not with the total: about 3.5 million segments fit in a minute. No rebuild was run with more than 1 GB, or with many content packs in one repository.
@@ -45,7 +45,8 @@ The options were computed, and only the last was built. The budget is 50 writes 
 
 - **A failed put is never undone.** It may have succeeded, or may still arrive. The change stays in the head in memory, and the next put includes it. After a conflict the relay reads the head, and continues if it has its own session.
 - **Reserved numbers** make an upload that was never committed deletable without a listing, which a purge needs. The first version reserved 512, and each start deleted as many absent keys.
-  On a loaded SeaweedFS that request outlasted its timeout and failed `relay flush` for up to 180 s, by the server's log. Now it is 48, at the cost of a put of the head after 32 uploads.
+  On a loaded SeaweedFS that request outlasted its timeout and failed `relay flush` for up to 180 s, by the server's log. Now it is 80, at the cost of a put of the head after 64 uploads.
+- A wrong bucket accepts a put too. If the right one returned before the commit, the catalog listed a pack that it lacked. Each upload is now followed by a read of the head and of one byte, which the measurements above do not include.
 - A 404 is a loss only between two reads of the relay's own head, since a wrong bucket answers 404 too.
 - No multipart uploads: a pack is far below the 5 GB of one put, and an abandoned part would escape a purge.
 

@@ -153,7 +153,7 @@ fn rebuild_has_the_former_cursors_and_all_that_was_sealed_after_outages_and_rest
 }
 
 #[test]
-fn round_for_many_repositories_costs_one_upload_and_one_commit_and_no_download() {
+fn round_for_many_repositories_costs_one_upload_and_one_commit_and_only_their_checks() {
     let (storage, directory) = (Arc::default(), tempdir().unwrap());
     let (history, archive) = (
         SharedHistory::default(),
@@ -166,7 +166,7 @@ fn round_for_many_repositories_costs_one_upload_and_one_commit_and_no_download()
     (generators.iter_mut().take(20)).for_each(|generator| history.append_new(generator, 1));
     history.seal(&archive).unwrap();
     let actual = (storage.get_read_count(), storage.get_write_count());
-    assert_eq!(actual, (counts.0, counts.1 + 2));
+    assert_eq!(actual, (counts.0 + 2, counts.1 + 2));
 }
 
 #[test]

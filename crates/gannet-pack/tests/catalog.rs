@@ -60,8 +60,15 @@ fn paused_writer_can_neither_commit_nor_delete_nor_restart() {
     let pack = add_pack(&paused, 1);
     let successor = open_catalog(&storage, new.path());
     successor.delete_dropped().unwrap();
-    let late_pack = paused.upload(&build_pack(1)).unwrap();
-    let result = paused.commit(&[late_pack], &[pack]);
+    // An upload of the paused writer arrives after the deletion of its reserved numbers.
+    let late_pack = PackInfo {
+        number: pack.number + 1,
+        ..pack
+    };
+    storage
+        .put(&late_pack.format_key(), vec!["late".into()])
+        .unwrap();
+    let result = paused.commit(&[], &[pack]);
     assert!(matches!(result, Err(PackError::Fenced { .. })));
     assert!(paused.delete_dropped().is_err());
     let result = open_catalog(&storage, old.path()).connect();
@@ -83,6 +90,7 @@ fn only_an_absence_beside_the_current_catalog_is_a_loss() {
         storage.set_objects(objects);
         for result in [
             catalog.read_trailer(&pack).map(drop),
+            catalog.upload(&build_pack(1)).map(drop),
             catalog.commit(&[], &[]),
             open_catalog(&storage, directory.path()).connect(),
         ] {

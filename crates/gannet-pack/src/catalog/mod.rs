@@ -129,7 +129,7 @@ impl Catalog {
         let (pack, parts) = builder.seal(number, &self.secret);
         let result = match pack.length {
             length if length > MAX_PACK_BYTES => Err(PackError::TooLarge { length }),
-            _ => self.storage.put(&pack.format_key(), parts),
+            _ => self.put_object(&pack.format_key(), parts),
         };
         if result.is_err() {
             self.state.lock().drop_number(number);
@@ -243,6 +243,18 @@ impl Catalog {
     pub fn open_range(&self, pack: &PackInfo, range: Range<u64>) -> Result<ByteStream, PackError> {
         (self.storage.open_range(&pack.format_key(), range))
             .map_err(|error| self.explain_absence(pack, error))
+    }
+
+    /// Writes an object, and checks that it is beside this writer's head. A wrong storage also accepts a put.
+    fn put_object(&self, key: &str, parts: Vec<Bytes>) -> Result<(), PackError> {
+        self.storage.put(key, parts)?;
+        self.verify_ownership()?;
+        match self.storage.get_range(key, 0..1) {
+            Err(error @ PackError::NotFound { .. }) => {
+                Err(PackError::Unavailable(format!("{error} after its upload")))
+            }
+            result => result.map(drop),
+        }
     }
 
     /// Replaces [`PackError::NotFound`] by its cause.

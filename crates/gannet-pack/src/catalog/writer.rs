@@ -15,7 +15,7 @@ const HEAD_KEY: &str = "catalog";
 const MAGIC: [u8; 3] = *b"GNC";
 const FORMAT_VERSION: u8 = b'1';
 /// The uploads that can start between two writes of the head. The next start deletes the keys of all unused numbers.
-const RESERVED_NUMBER_COUNT: usize = 48;
+const RESERVED_NUMBER_COUNT: usize = 80;
 /// The reserved numbers that only shards may take.
 pub(super) const SHARD_NUMBER_COUNT: usize = 16;
 /// The changes that the head holds, in about 90 kB. Beyond them, a shard is rewritten for about 16 changes.
@@ -148,7 +148,7 @@ impl Catalog {
             let result = self.read_shard(old_number).and_then(|rows| {
                 let (key, mut content) = (format_pack_key(number), Vec::new());
                 write_rows(&mut content, &changes.apply(rows));
-                (self.storage).put(&key, vec![self.secret.append_code(&key, content)])
+                self.put_object(&key, vec![self.secret.append_code(&key, content)])
             });
             let mut state = self.state.lock();
             if let Err(error) = result {

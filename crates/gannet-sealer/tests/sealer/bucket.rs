@@ -257,6 +257,11 @@ fn failure_of_any_request_loses_nothing_and_keeps_nothing_purged() {
                 content.assert_served(&kept[..if is_spooled { 7 } else { kept.len() }]);
                 content.put_files(kept).unwrap();
                 content.purge_files(slice::from_ref(purged), kept).unwrap();
+            } else if applies_failed_write
+                && !content.store.list_due_registrations().unwrap().is_empty()
+            {
+                // An unrecorded write of the catalog starts a rebuild, which applies the releases again.
+                content.purge_files(slice::from_ref(purged), kept).unwrap();
             }
         }
         content.sealer.flush().unwrap();

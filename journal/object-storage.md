@@ -84,9 +84,15 @@ moto 5.2.1 passed the same storage test, and a relay started against it over HTT
 |---|---|
 | `field-season.toml`, 24 daemons for 70 s, with 2,000 extra blocks of which half are released, and a fault in a tenth of the requests | No violation, 48 faults. Its timings were invalid under the machine's load. |
 | A kill and torn power loss at each write to the bucket of a purge and a flush, with and without its effect | Nothing lost, nothing purged left (a process test) |
+| An outage of 51 minutes in which every request hangs, with a file of 200 kB synced every 10 s | All 299 syncs succeeded, with 40 to 99 MB of RSS. The spool was uploaded 12 s after the end, and a relay that was rebuilt then served all files. It ran on the first version of the rebuild. |
 
 ## Remaining work
 
+- **Open bug.** If only `blocks.sqlite` is put back from an older copy, beside the current `bucket.state`, no rebuild starts. The relay serves none of the content that was sealed since, and a purge leaves that content in the bucket.
+  Keep the catalog's generation in the block index too, and compare it in `Bucket::check_stores`. `--repair` or deleting the index starts a rebuild.
+- **Unexplained.** In a storm with 20 million operations the local packs helped to fill a disk with 24 GB free, and at about that time the relay's throughput collapsed while its cores idled.
+  The local round stops only at 256 MiB above the reserve, and never gives its space back. It should start only with room for the whole copy, and delete the copy when space runs out. The collapse has no known cause.
+- A rebuild re-indexes the purged blocks of a pack that is not rewritten yet. It relies on applying the releases again before it serves.
 - During a rebuild no content is sealed, so the spool must hold what arrives meanwhile. At 800 TB that is the time to index all trailers.
 - A relay that follows another compares with it only once its repositories are restored, and serves the uploaded state until then.
 - A damaged chunk or trailer of history keeps its repositories, or for a recent pack's trailer all, at "catching up" until the operator deletes the object.

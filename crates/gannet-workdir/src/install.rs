@@ -421,7 +421,10 @@ impl<'a> Installer<'a> {
             Ok(database) => database,
             Err(error) => return Ok(Err(error)),
         };
-        let result = database.update_in_place(slot, (old, replaced), new);
+        let mut result = database.update_in_place(slot, (old, replaced), new);
+        if result.is_ok() && new.stat.size < old.stat.size {
+            result = database.sync_truncation().map_err(CheckoutError::from);
+        }
         reach_fault_point()?;
         match result {
             Ok(()) => {}

@@ -167,8 +167,15 @@ impl Database<'_> {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 result => result?,
             }
+        } else if is_committed {
+            self.sync_truncation()?;
         }
         Ok(is_committed)
+    }
+
+    /// Makes the size of the main file durable. SQLite does not flush the truncation that follows a commit.
+    pub fn sync_truncation(&self) -> io::Result<()> {
+        self.file.sync_read_only()
     }
 
     /// Returns whether the header has the page count of `record`, and the file is longer.

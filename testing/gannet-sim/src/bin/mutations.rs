@@ -160,6 +160,12 @@ const MUTATIONS: &[Mutation] = &[
         VIOLATION,
     ),
     simulate_directories(
+        "directories: leave the truncation of a database unflushed",
+        "gannet-workdir/src/database/install.rs",
+        ["self.file.sync_read_only()", "Ok(())"],
+        VIOLATION,
+    ),
+    simulate_directories(
         "directories: record a file without flushing it",
         "gannet-workdir/src/durability.rs",
         ["|file| flush.sync_read_only_file(&**file)", "|_| Ok(())"],

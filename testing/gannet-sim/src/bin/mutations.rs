@@ -225,14 +225,13 @@ const MUTATIONS: &[Mutation] = &[
         ],
         VIOLATION,
     ),
-    simulate_directories(
-        "directories: discard a displaced file without checking it",
+    run_scenarios(
+        "scenarios: discard a displaced file without checking it",
         "gannet-workdir/src/install.rs",
         [
             "check_displaced_file(&self.staging.open_file(slot)?.0, old)",
             "Ok(_ = old)",
         ],
-        VIOLATION,
     ),
     simulate_directories(
         "directories: treat a stale save as an ordinary edit",

@@ -8,4 +8,4 @@
 
 **Fix.** `VersionCollector` applies the tree's rule, and the simulation compares the two. The purge reports the totals of the releases that it wrote. A version that a purge by 0.3.0 omitted is listed as `incomplete_purge` until its path is purged again.
 
-**Tests.** `crates/gannet-cli/tests/regressions/access/purge_keeps_version_below_excluded_edit.py`, `purge_keep_current_revives_superseded_version.py`, `version_omitted_by_old_purge_is_not_reported.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/purge/purge_keeps_version_below_excluded_edit.py`, `purge_keep_current_revives_superseded_version.py`, `version_omitted_by_old_purge_is_not_reported.py`.

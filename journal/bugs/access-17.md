@@ -4,4 +4,4 @@
 - **How it showed.** `sync --all` made it an admin there.
 - **Cause.** As known-A1.
 - **Fix.** As known-A1.
-- **Test.** `crates/gannet-cli/tests/regressions/access/link_is_extended_to_removed_device.py`
+- **Test.** `crates/gannet-cli/tests/regressions/members/link_is_extended_to_removed_device.py`

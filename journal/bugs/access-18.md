@@ -8,4 +8,4 @@
 
 **Fix.** Retention and a device's erasure also keep every path that the tree lists as a conflict.
 
-**Tests.** `crates/gannet-cli/tests/regressions/access/retention_releases_path_in_deletion_conflict.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/purge/retention_releases_path_in_deletion_conflict.py`.

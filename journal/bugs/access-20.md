@@ -8,4 +8,4 @@
 
 **Fix.** `--keep-current` commits nothing from the directory, and is refused, also as a dry run, while a tracked file is edited or missing. A full purge commits only edits, and its dry run counts them. Cost: a script that edits and then purges must commit in between. Content that 0.3.0 erased cannot be recovered.
 
-**Tests.** `crates/gannet-cli/tests/regressions/access/purge_keep_current_erases_unconfirmed_deletions.py`, `crates/gannet-cli/tests/regressions/access/purge_differs_from_its_dry_run.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/purge/purge_keep_current_erases_unconfirmed_deletions.py`, `crates/gannet-cli/tests/regressions/purge/purge_differs_from_its_dry_run.py`.

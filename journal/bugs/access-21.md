@@ -8,4 +8,4 @@
 
 **Fix.** It collects all changes first, and orders each operation after those that it supersedes.
 
-**Tests.** `crates/gannet-cli/tests/regressions/access/purge_keeps_version_after_home_restore.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/purge/purge_keeps_version_after_home_restore.py`.

@@ -4,4 +4,4 @@
 - **How it showed.** With `--all` it removed Bob wherever he had no cutoff.
 - **Cause.** Without a revoked grant, the plan took the current ones.
 - **Fix.** Such a device is skipped, or refused in a single repository.
-- **Test.** `crates/gannet-cli/tests/regressions/access/widen_cutoff_removes_current_member.py`
+- **Test.** `crates/gannet-cli/tests/regressions/members/widen_cutoff_removes_current_member.py`

@@ -8,4 +8,4 @@
 
 **Fix.** The copy of a current part is committed in one operation with the other parts of its set. Their content is not stored again.
 
-**Tests.** `crates/gannet-cli/tests/regressions/access/purge_keep_current_splits_file_set.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/purge/purge_keep_current_splits_file_set.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** `whereis` and `report` give the member with the fewest copies. `evict` and `status` examine every member.
 
-**Tests.** `crates/gannet-cli/tests/regressions/access/merged_file_hides_single_copy.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/merge/merged_file_hides_single_copy.py`.

@@ -4,4 +4,4 @@
 - **How it showed.** Rows with two email addresses were imported if their device counts differed.
 - **Cause.** The address was keyed by the whole device list.
 - **Fix.** It is keyed by each device.
-- **Test.** `crates/gannet-cli/tests/regressions/access/import_merges_two_people_with_one_name.py`
+- **Test.** `crates/gannet-cli/tests/regressions/members/import_merges_two_people_with_one_name.py`

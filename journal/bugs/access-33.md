@@ -8,4 +8,4 @@
 
 **Fix.** The rule stays. `release approve` and `release list` name each release that is approved on this device only, with the command that completes it. The manual states the rule.
 
-**Tests.** `crates/gannet-cli/tests/regressions/access/independent_countersignature_ignored_for_invited_admin.py`. It looked for the release in `releases`, which is documented as those that this device has not applied. It now reads `local_approvals` too, and requires it of both admins, with the warning.
+**Tests.** `crates/gannet-cli/tests/regressions/members/independent_countersignature_ignored_for_invited_admin.py`. It looked for the release in `releases`, which is documented as those that this device has not applied. It now reads `local_approvals` too, and requires it of both admins, with the warning.

@@ -4,4 +4,4 @@
 - **How it showed.** A second device joined with a used link, uncontested.
 - **Cause.** Each admin granted its key again, and each grant has one use.
 - **Fix.** A joining device uses all open grants of the key. An admin whose grant arrives later revokes it in that sync.
-- **Test.** `crates/gannet-cli/tests/regressions/access/concurrent_role_imports_give_invitation_two_uses.py`
+- **Test.** `crates/gannet-cli/tests/regressions/members/concurrent_role_imports_give_invitation_two_uses.py`

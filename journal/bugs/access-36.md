@@ -4,4 +4,4 @@
 - **How it showed.** It did so after a failed `discover`, a `clone` and a `leave`.
 - **Cause.** The mark of an interrupted discovery stayed.
 - **Fix.** `leave` clears it.
-- **Test.** `crates/gannet-cli/tests/regressions/access/discover_rejoins_left_repository.py`
+- **Test.** `crates/gannet-cli/tests/regressions/members/discover_rejoins_left_repository.py`

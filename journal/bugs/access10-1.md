@@ -10,4 +10,4 @@
 
 **Cost** That bug is open again.
 
-**Test** `crates/gannet-cli/tests/regressions/access/unrelated_import_removes_user_of_concurrent_link.py`
+**Test** `crates/gannet-cli/tests/regressions/members/unrelated_import_removes_user_of_concurrent_link.py`

@@ -8,4 +8,4 @@
 
 **Fix** The withdrawal is recorded. While the invitation counts as revoked, its user is no device of the directory, so no import undoes the removal of [access9-1](access9-1.md). The omission was needless.
 
-**Test** `crates/gannet-cli/tests/regressions/access/repeated_invite_revoke_leaves_further_repository_closed.py`
+**Test** `crates/gannet-cli/tests/regressions/members/repeated_invite_revoke_leaves_further_repository_closed.py`

@@ -10,4 +10,4 @@
 
 **Cost** None.
 
-**Test** `crates/gannet-cli/tests/regressions/access/repeated_invite_revoke_lowers_device_below_directory.py`
+**Test** `crates/gannet-cli/tests/regressions/members/repeated_invite_revoke_lowers_device_below_directory.py`

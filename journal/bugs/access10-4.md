@@ -8,4 +8,4 @@
 
 **Fix** An excluded use counts if its device is a member through an import's grant to that person, and nobody has revoked the device or the link by command.
 
-**Test** `crates/gannet-cli/tests/regressions/access/import_does_not_raise_member_with_excluded_join.py`
+**Test** `crates/gannet-cli/tests/regressions/members/import_does_not_raise_member_with_excluded_join.py`

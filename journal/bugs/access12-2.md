@@ -12,4 +12,4 @@ but ends only its access, because that grant has an earlier revocation (`Overrid
 The removal's own cutoff would not do: it has no point in the first grant's log, and would end every device that the tablet ever added.
 If the revocation is another member's, the history does not show which of several the remover knew. The widest decides, so that a former admin cannot narrow it from a fork.
 
-**Test.** A directed history in `crates/gannet/tests/library/removal.rs`, which also has the linking laptop as the remover, and `crates/gannet-cli/tests/regressions/access/lowered_remover_keeps_device_added_by_removed_one.py`.
+**Test.** A directed history in `crates/gannet/tests/library/removal.rs`, which also has the linking laptop as the remover, and `crates/gannet-cli/tests/regressions/members/lowered_remover_keeps_device_added_by_removed_one.py`.

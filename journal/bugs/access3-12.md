@@ -8,4 +8,4 @@
 
 **Fix.** A file that cannot be stored is no last copy if releases that are approved on this device name every reference to its root, and no current file has its content.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/restored_home_never_updates_erased_delta.py`, also with `--keep-current` and `--retention`.
+**Test.** `crates/gannet-cli/tests/regressions/purge/restored_home_never_updates_erased_delta.py`, also with `--keep-current` and `--retention`.

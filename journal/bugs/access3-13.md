@@ -8,4 +8,4 @@
 
 **Fix.** That of faults3-2: `restore` names the file and exits with status 3. The next sync brings the colleague's version; the deleted one needs `restore --at`.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/restore_ignores_deletion_beside_pending_version.py`
+**Test.** `crates/gannet-cli/tests/regressions/members/restore_ignores_deletion_beside_pending_version.py`

@@ -4,4 +4,4 @@
 - **How it showed.** Its invitation stayed open.
 - **Cause.** The remover recorded the keys that it knew, not the person.
 - **Fix.** As the second fix of access-3.
-- **Test.** `crates/gannet-cli/tests/regressions/access/removed_person_joins_with_concurrently_imported_device.py`
+- **Test.** `crates/gannet-cli/tests/regressions/members/removed_person_joins_with_concurrently_imported_device.py`

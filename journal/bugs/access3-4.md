@@ -4,4 +4,4 @@
 - **How it showed.** Members stopped using the relay that it had announced.
 - **Cause.** The lowering also revokes the grant from before the promotion, which counted as a removal.
 - **Fix.** The revocations that directly continue a lowering belong to it.
-- **Test.** `crates/gannet-cli/tests/regressions/access/lowering_promoted_admin_drops_announced_relay.py`
+- **Test.** `crates/gannet-cli/tests/regressions/members/lowering_promoted_admin_drops_announced_relay.py`

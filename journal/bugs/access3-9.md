@@ -8,4 +8,4 @@
 
 **Fix.** It needs a copy only if no relay has acknowledged it, and it is selected, so that the relays are asked, or the purge was approved. Each sync checks again the versions that need none. Cost: if only a relay's grace period erased the last copy, the file waits until some writer selects it.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/cancelled_purge_makes_unselected_writer_commit_file_again.py`.
+**Test.** `crates/gannet-cli/tests/regressions/purge/cancelled_purge_makes_unselected_writer_commit_file_again.py`.

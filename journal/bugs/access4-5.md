@@ -4,4 +4,4 @@
 - **How it showed.** The person lost the remaining repository and the work in it. Without a role change, one device had two open links.
 - **Cause.** The first fix of [access-37](access-37.md) left the replaced link open, and only while its role stayed.
 - **Fix.** The import revokes the replaced link, and names its successor in the optional body 16. If a use arrives while the successor is open, the importer's sync admits that device and ends the successor, as after a role change. A link that had expired or was revoked by a user gets no successor. A use that an import excluded does not block the device when it gets that repository again.
-- **Test.** `crates/gannet-cli/tests/regressions/access/ending_one_repository_with_role_change_excludes_join.py`, `crates/gannet-cli/tests/regressions/access/replaced_invitation_admits_one_device.py`
+- **Test.** `crates/gannet-cli/tests/regressions/members/ending_one_repository_with_role_change_excludes_join.py`, `crates/gannet-cli/tests/regressions/members/replaced_invitation_admits_one_device.py`

@@ -4,4 +4,4 @@
 - **How it showed.** `purge --recovery-home` with the organization's former key wrote the purge, approved it locally, and said that this device was removed.
 - **Cause.** The check of the key accepted a revoked member.
 - **Fix.** It requires a key that is not revoked, before anything is written.
-- **Test.** `crates/gannet-cli/tests/regressions/access/purge_with_rotated_key_is_half_applied.py`
+- **Test.** `crates/gannet-cli/tests/regressions/purge/purge_with_rotated_key_is_half_applied.py`

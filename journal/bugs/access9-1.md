@@ -10,4 +10,4 @@
 
 **Cost.** No format change. A device that uses the new grant before either of those syncs can read until the revoker's next one. The removal has no withdrawal, so no import undoes it: the device needs a new link, `member add`, or a repeated `invite revoke` and `organization restore --device`. A revocation by 0.3.0 writes no block.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/revoked_link_admits_device_through_concurrent_import.py`, and `user_of_revoked_link_can_be_admitted_again.py` beside it
+**Test.** `crates/gannet-cli/tests/regressions/members/revoked_link_admits_device_through_concurrent_import.py`, and `user_of_revoked_link_can_be_admitted_again.py` beside it

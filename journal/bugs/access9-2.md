@@ -10,4 +10,4 @@
 
 **Cost.** No format change, and no change of the membership rules. Ann's concurrent grant of a used link stays open until her sync has the use, as without the revocation.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/revoking_used_link_removes_known_member.py`
+**Test.** `crates/gannet-cli/tests/regressions/members/revoking_used_link_removes_known_member.py`

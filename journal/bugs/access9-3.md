@@ -11,4 +11,4 @@
 **Fix.** The removal writes a directory entry that says that its review is pending. The remover's first sync after which a remote holds the removal ends the invitations that have arrived since, as if it had synced first, and closes that entry.
 An import that reaches the relay later was never served to the removed admin, so its links stay, as [access10-1](access10-1.md) requires. A dishonest relay, a peer or a bundle can still give that admin such an import; `invite revoke` ends its links.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/removed_admin_keeps_link_of_concurrent_import.py`
+**Test.** `crates/gannet-cli/tests/regressions/members/removed_admin_keeps_link_of_concurrent_import.py`

@@ -10,4 +10,4 @@
 
 **Cost.** A grant of 0.3.0 has no origin, and stays. If a repeated `invite revoke` admits the device after that sync, `organization restore --device` returns the ended grants.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/invite_revoke_leaves_concurrent_grant_of_unseen_join.py`
+**Test.** `crates/gannet-cli/tests/regressions/members/invite_revoke_leaves_concurrent_grant_of_unseen_join.py`

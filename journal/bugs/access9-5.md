@@ -10,4 +10,4 @@
 
 **Cost.** The work that the revoker holds at that time counts. After a kill between the two steps, `reconcile` lowers the role.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/repeated_invite_revoke_returns_former_role.py`
+**Test.** `crates/gannet-cli/tests/regressions/members/repeated_invite_revoke_returns_former_role.py`

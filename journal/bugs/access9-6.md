@@ -10,4 +10,4 @@
 
 **Cost.** None. The device still gets no higher role until it uses the new link, or a sync admits its use. Seed 213 of `organization_load.py` still fails for that: [leads-access](../leads-access.md).
 
-**Test.** `crates/gannet-cli/tests/regressions/access/import_does_not_lower_device_with_excluded_join.py`
+**Test.** `crates/gannet-cli/tests/regressions/members/import_does_not_lower_device_with_excluded_join.py`

@@ -13,4 +13,4 @@ The registration's token was rejected as evidence of a lost index, since any kil
 
 **Limit.** The lock file is not flushed, and 0.3.0 recorded only the current log. If the block index is lost too, a version that the home cannot attribute to itself is listed as missing, and not as an error.
 
-**Test.** `crates/gannet-cli/tests/regressions/core/verify_reports_a_clones_version_as_damage.py`; `loss_in_an_earlier_log_is_reported.py` beside it guards the opposite case.
+**Test.** `crates/gannet-cli/tests/regressions/custody/verify_reports_a_clones_version_as_damage.py`; `loss_in_an_earlier_log_is_reported.py` beside it guards the opposite case.

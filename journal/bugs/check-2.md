@@ -15,4 +15,4 @@ An attempt to use the journal's pages that the transaction had not yet written f
 **The soak test** read the devices in order and stopped at the first that lacked a row, so it opened the crashed database only if that was on the first device. It now also opens a database that has a journal and that `status` lists as skipped.
 A first version opened every database in each round, which a review rejected as hiding other stalls. The workload, seed, timeout and final assertions are unchanged, but the test no longer shows this bug, nor a journal that is refused wrongly. The failure in CI left no state, so its cause is inferred from two repetitions with the same symptom.
 
-**Test.** `crates/gannet-cli/tests/regressions/core/rows_before_crashed_transaction_are_not_synced.py`, expected to fail.
+**Test.** `crates/gannet-cli/tests/regressions/databases/rows_before_crashed_transaction_are_not_synced.py`, expected to fail.

@@ -6,4 +6,4 @@
 
 **Cause and fix.** Those of [verify13-1](verify13-1.md).
 
-**Test.** `crates/gannet-cli/tests/regressions/power/verify_reports_overwritten_resolution_as_lost.py`.
+**Test.** `crates/gannet-cli/tests/regressions/faults/verify_reports_overwritten_resolution_as_lost.py`.

@@ -10,4 +10,4 @@
 
 **Not fixed.** Such a save instead gets the notice with the command that restores the update. That needs leases, so Linux or Android, and a checkout that is not killed before it stores the record.
 
-**Test.** Expected to fail: `crates/gannet-cli/tests/regressions/known/stale_save_of_file_open_during_update_drops_update.py`. `save_over_update_of_open_file_has_no_notice.py` beside it tests the notice.
+**Test.** Expected to fail: `crates/gannet-cli/tests/regressions/saves/stale_save_of_file_open_during_update_drops_update.py`. `save_over_update_of_open_file_has_no_notice.py` beside it tests the notice.

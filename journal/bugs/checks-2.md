@@ -8,4 +8,4 @@
 
 **Not fixed.** No fix was attempted. Letting an edit supersede the copy of its base changes the tree's rule, which devices of 0.3.0 share. [merge3-15](merge3-15.md) is the case of a file that merges.
 
-**Test.** Expected to fail: `crates/gannet-cli/tests/regressions/known/purge_of_earlier_versions_conflicts_with_only_edit.py`.
+**Test.** Expected to fail: `crates/gannet-cli/tests/regressions/purge/purge_of_earlier_versions_conflicts_with_only_edit.py`.

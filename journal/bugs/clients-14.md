@@ -8,4 +8,4 @@
 
 **Fix.** A checked-out working file counts too, and reading verifies its digest. A database does not, because closing it would release the application's locks; a compaction keeps its blocks.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/bindings_cannot_read_compacted_files.py`.
+**Test.** `crates/gannet-cli/tests/regressions/library/bindings_cannot_read_compacted_files.py`.

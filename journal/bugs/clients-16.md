@@ -4,4 +4,4 @@
 - **How it showed.** It printed `complete`, and the file stayed uncommitted.
 - **Cause.** Only a single sync repeated its commit.
 - **Fix.** The commit after an exchange, of core-8, runs in the daemon too.
-- **Test.** `crates/gannet-cli/tests/regressions/clients/daemon_does_not_commit_edits_after_readmission.py`
+- **Test.** `crates/gannet-cli/tests/regressions/members/daemon_does_not_commit_edits_after_readmission.py`

@@ -8,4 +8,4 @@
 
 **Fix.** The resolver's answer always comes first. An address that fails a handshake and is not in that answer is skipped for the rest of the attempt, since on a long link the portal would still accept first. It stays remembered, because the resolver may be the one that is wrong.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/captive_portal_address_blocks_sync_after_sign_in.py`
+**Test.** `crates/gannet-cli/tests/regressions/network/captive_portal_address_blocks_sync_after_sign_in.py`

@@ -4,4 +4,4 @@
 - **Showed.** A script that waited for the event hung.
 - **Cause.** A relay's `Update` did not count as an exchange.
 - **Fix.** An update that makes both sides match does.
-- **Tests.** `regressions/clients/received_change_prints_no_events.py`.
+- **Tests.** `regressions/daemon/received_change_prints_no_events.py`.

@@ -7,4 +7,4 @@
   Expiring on a reset of the history's cursor would have missed a relay that lost only blocks, and devices that had already pushed their operations again.
   Cost: two messages of under 40 bytes per connection, and such a sync opens the block index.
   It did not renew what it expired, which is [completion-1](completion-1.md).
-- **Tests.** `regressions/clients/relay_wipe_without_content_exchange_reports_held.py`, and `relay_block_loss_without_content_exchange_reports_held.py` for lost blocks and the daemon.
+- **Tests.** `regressions/network/relay_wipe_without_content_exchange_reports_held.py`, and `relay_block_loss_without_content_exchange_reports_held.py` for lost blocks and the daemon.

@@ -4,4 +4,4 @@
 - **Showed.** A member stayed at `waiting_for_key`.
 - **Cause.** That of clients2-3.
 - **Fix.** That of clients2-3.
-- **Tests.** `regressions/clients/bare_daemon_never_shares_content_keys.py`.
+- **Tests.** `regressions/daemon/bare_daemon_never_shares_content_keys.py`.

@@ -4,4 +4,4 @@
 - **Showed.** After `complete`, `cat` omitted a colleague's rows.
 - **Cause.** Arriving content caused only a checkout, which a bare repository lacks.
 - **Fix.** That of clients2-11.
-- **Tests.** `regressions/clients/bare_daemon_does_not_merge_after_content_arrives.py`.
+- **Tests.** `regressions/merge/bare_daemon_does_not_merge_after_content_arrives.py`.

@@ -4,4 +4,4 @@
 - **Showed.** `files_pending` was 0.
 - **Cause.** No want was taken to mean no missing file, and files that do not fit have no want.
 - **Fix.** The computation of wants also returns the number of such files.
-- **Tests.** `regressions/clients/bare_sync_succeeds_although_files_do_not_fit.py`.
+- **Tests.** `regressions/daemon/bare_sync_succeeds_although_files_do_not_fit.py`.

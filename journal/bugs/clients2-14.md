@@ -4,4 +4,4 @@
 - **Showed.** The file was not checked out.
 - **Cause.** That of clients2-13.
 - **Fix.** Such files are outstanding work (clients-5).
-- **Tests.** `regressions/clients/complete_although_selected_file_does_not_fit.py`.
+- **Tests.** `regressions/daemon/complete_although_selected_file_does_not_fit.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It is also recorded after each 64th of a budget. Without a budget, a killed process still leaves up to 5 s out of the displayed total.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/interrupted_syncs_are_not_counted_toward_the_budget.py`
+**Test.** `crates/gannet-cli/tests/regressions/network/interrupted_syncs_are_not_counted_toward_the_budget.py`

@@ -4,4 +4,4 @@
 - **How it showed.** `gannet apply` exited with status 0 and the status was `safe`, but the version had 0 of 100 rows.
 - **Cause.** Only the main file was read.
 - **Fix.** That of [clients-12](clients-12.md): the file is read together with its log.
-- **Test.** `crates/gannet-cli/tests/regressions/clients/apply_of_wal_database_omits_committed_rows.py`
+- **Test.** `crates/gannet-cli/tests/regressions/library/apply_of_wal_database_omits_committed_rows.py`

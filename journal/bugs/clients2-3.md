@@ -4,4 +4,4 @@
 - **Showed.** The device was cut off once the old relay was retired.
 - **Cause.** Membership was maintained only for a repository with an open working directory.
 - **Fix.** It is maintained for bare repositories too, also at the daemon's start.
-- **Tests.** `regressions/clients/bare_daemon_never_adopts_announced_relay.py`, `regressions/core/daemon_ignores_announced_relay_of_bare_repository.py`.
+- **Tests.** `regressions/network/bare_daemon_never_adopts_announced_relay.py`, `regressions/network/daemon_ignores_announced_relay_of_bare_repository.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** If a creation is refused for the token, the device connects again with the next. Cost: one connection per outdated token, only then.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/former_token_of_another_repository_blocks_creation.py`
+**Test.** `crates/gannet-cli/tests/regressions/network/former_token_of_another_repository_blocks_creation.py`

@@ -4,4 +4,4 @@
 - **Showed.** Exit status 0 with no content sent.
 - **Cause.** The name selected the first repository's settings.
 - **Fix.** Each repository's own setting for that address applies. One without the remote is operations-only if all that have it are.
-- **Tests.** `regressions/clients/sync_all_by_name_applies_operations_only_to_every_repository.py`.
+- **Tests.** `regressions/network/sync_all_by_name_applies_operations_only_to_every_repository.py`.

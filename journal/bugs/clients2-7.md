@@ -8,4 +8,4 @@
 
 **Fix.** Among concurrent versions, the base is the one that the operation wrote, or that still has the name on this device. Otherwise `apply` is refused and asks for the file's `operation_id`. The fix of merge-2 had made the view the base, which drops rows if the view appeared after the read, so a merged file is refused too.
 
-**Tests.** `crates/gannet-cli/tests/regressions/clients/apply_with_later_base_replaces_the_unseen_version.py`, `crates/gannet-cli/tests/regressions/clients/apply_with_later_base_drops_unseen_rows.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/library/apply_with_later_base_replaces_the_unseen_version.py`, `crates/gannet-cli/tests/regressions/library/apply_with_later_base_drops_unseen_rows.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One system call for each secret, name or batch of signatures.
 
-**Test.** `clients/forked_processes_generate_equal_device_keys.py`.
+**Test.** `library/forked_processes_generate_equal_device_keys.py`.

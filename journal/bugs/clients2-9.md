@@ -10,4 +10,4 @@
 
 **Cost.** One `getpid` for each call. A worker that read through an inherited object must now be started with `spawn`.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/forked_process_hangs_in_apply_and_blocks_all_writers.py`. It accepted any end of the worker, and now requires success or that refusal.
+**Test.** `crates/gannet-cli/tests/regressions/library/forked_process_hangs_in_apply_and_blocks_all_writers.py`. It accepted any end of the worker, and now requires success or that refusal.

@@ -8,4 +8,4 @@
   Cost: while a device has content that the relay has not acknowledged, a sync without content takes one more round trip and 4 bytes per root.
   Unless that connection has reported a loss, it stops once 256 roots in a row are missing, so a backlog costs about 1 kB per repository.
   Limits: roots behind such a run, and any root at a relay of 0.2.0, stay `pending` until a sync with content.
-- **Tests.** `regressions/clients/erasure_leaves_sync_without_content_pending.py`, the `probe_` tests in gannet-sync's `short_offers.rs`, and the purge process tests.
+- **Tests.** `regressions/purge/erasure_leaves_sync_without_content_pending.py`, the `probe_` tests in gannet-sync's `short_offers.rs`, and the purge process tests.

@@ -17,4 +17,4 @@ A chunk cannot be rebuilt if the edit changed its own bytes. Neither can the onl
 
 Cost: one index query for each edited file. After damage, the commit reads the version again, and the file once, and up to once more for each epoch. It was not measured.
 
-**Tests.** `crates/gannet-cli/tests/regressions/inputs/rename_of_damaged_version_loses_it.py`, whose variants `--insert-all` and `--insert-small` always failed before; `edited_file_rebuilds_each_chunk_that_the_edit_does_not_touch` in gannet-content.
+**Tests.** `crates/gannet-cli/tests/regressions/custody/rename_of_damaged_version_loses_it.py`, whose variants `--insert-all` and `--insert-small` always failed before; `edited_file_rebuilds_each_chunk_that_the_edit_does_not_touch` in gannet-content.

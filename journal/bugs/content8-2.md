@@ -14,4 +14,4 @@ Cost: those reads, and one more pass over the history in `evict`. It was not mea
 Not fixed: a root whose blocks are not all on the device is still trusted, since a refusal would also stop honest purges and evictions on compacted devices.
 `status` still says `safe` while such a version is current, and `leave` and `compact` are unchanged.
 
-**Tests.** `crates/gannet-cli/tests/regressions/inputs/purge_keeps_root_with_false_digest.py`, also with `--evict` and `--edit`.
+**Tests.** `crates/gannet-cli/tests/regressions/purge/purge_keeps_root_with_false_digest.py`, also with `--evict` and `--edit`.

@@ -8,4 +8,4 @@
 
 **Fix.** Own operations that a sync returns make their roots unconfirmed (operator-10). When a remote answers that it lacks one, it is damaged, and the next sync commits the file again.
 
-**Test.** `crates/gannet-cli/tests/regressions/core/restored_home_never_uploads_edited_files.py`
+**Test.** `crates/gannet-cli/tests/regressions/custody/restored_home_never_uploads_edited_files.py`

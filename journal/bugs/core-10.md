@@ -8,4 +8,4 @@
 
 **Fix.** They do not count if the remote closed the connection with a failure. They still do after a cut, where a large upload advances without a receipt.
 
-**Test.** `crates/gannet-cli/tests/regressions/core/daemon_reconnects_without_backoff_to_full_relay.py`
+**Test.** `crates/gannet-cli/tests/regressions/relay/daemon_reconnects_without_backoff_to_full_relay.py`

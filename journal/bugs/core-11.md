@@ -8,4 +8,4 @@
 
 **Fix.** A repair also records each branch tip that it drops. Those and the orphans are an error of `verify` and a `lost` problem, with the number of membership changes among them, until they return or `--accept-loss`. The operations themselves stay lost, since their signatures cover the lost predecessor.
 
-**Test.** `crates/gannet-cli/tests/regressions/core/repair_hides_lost_operations.py`, `crates/gannet-store/tests/history.rs`
+**Test.** `crates/gannet-cli/tests/regressions/custody/repair_hides_lost_operations.py`, `crates/gannet-store/tests/history.rs`

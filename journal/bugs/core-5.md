@@ -8,4 +8,4 @@
 
 **Fix.** Opening indexes the tails of packs that are longer than the index says, and the roots are then registered (operator-10).
 
-**Test.** `crates/gannet-cli/tests/regressions/core/block_index_rollback_is_undetected.py`, `crates/gannet-store/tests/registration.rs`
+**Test.** `crates/gannet-cli/tests/regressions/custody/block_index_rollback_is_undetected.py`, `crates/gannet-store/tests/registration.rs`

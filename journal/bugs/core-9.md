@@ -8,4 +8,4 @@
 
 **Fix.** Only a pending first exchange of some repository counts.
 
-**Test.** `crates/gannet-cli/tests/regressions/core/busy_mirror_blocks_new_repository.py`
+**Test.** `crates/gannet-cli/tests/regressions/relay/busy_mirror_blocks_new_repository.py`

@@ -8,4 +8,4 @@
 
 **Fix.** `dropped_records` keeps their locations. Compaction and the deletion of empty packs spare them, and each open and compaction reads them again and indexes the intact ones. Cost: block index version 5, and a pack with an unreadable record is not rewritten. Rows that 0.3.0 dropped have no such record, and need a repair before the next purge.
 
-**Test.** `crates/gannet-cli/tests/regressions/core/transient_read_error_lets_purge_erase_saved_versions.py`, `crates/gannet-store/tests/erasure.rs`
+**Test.** `crates/gannet-cli/tests/regressions/purge/transient_read_error_lets_purge_erase_saved_versions.py`, `crates/gannet-store/tests/erasure.rs`

@@ -8,8 +8,8 @@
 
 **Fix.** A file that cannot be parsed is damage. `verify` reads the requests, selection, refill state, eviction count, announced relays, accepted losses and the three files of releases. The repair deletes a damaged one, and names the commands to repeat.
 
-**Test.** `crates/gannet-cli/tests/regressions/core/repair_ignores_damaged_request_file.py`, also with `--selection`.
+**Test.** `crates/gannet-cli/tests/regressions/custody/repair_ignores_damaged_request_file.py`, also with `--selection`.
 
 **Second fix.** A damaged record of member notices still made `status` fail. `verify` now reads, and the repair resets, seven more records. No reset gives access or hides a notice: reviewed members are listed again, an excluded revocation is reported instead of repeated, a device confirms no earlier use and resumes no discovery, and all open invitations are exempt from the revocation at their expiry.
 
-**Its tests.** `crates/gannet-cli/tests/regressions/core/repair_ignores_damaged_member_notices.py`, `crates/gannet-cli/tests/regressions/core/repair_ignores_damaged_membership_records.py`.
+**Its tests.** `crates/gannet-cli/tests/regressions/members/repair_ignores_damaged_member_notices.py`, `crates/gannet-cli/tests/regressions/members/repair_ignores_damaged_membership_records.py`.

@@ -4,4 +4,4 @@
 - **Showed.** After one `cat --at`, the daemon never printed `complete` again.
 - **Cause.** Any want withheld the event.
 - **Fix.** Only selected current files that are missing withhold it (clients-5).
-- **Tests.** `regressions/core/request_for_absent_version_ends_complete_events.py`.
+- **Tests.** `regressions/daemon/request_for_absent_version_ends_complete_events.py`.

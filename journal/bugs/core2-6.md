@@ -8,4 +8,4 @@
 
 **Fix.** The rule now applies to damaged and unconfirmed roots too, in `compact`, `evict` and `leave`.
 
-**Test.** `crates/gannet-cli/tests/regressions/core/compact_deletes_unpushed_version_with_damaged_base.py`
+**Test.** `crates/gannet-cli/tests/regressions/custody/compact_deletes_unpushed_version_with_damaged_base.py`

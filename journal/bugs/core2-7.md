@@ -8,4 +8,4 @@
 
 **Fix.** On a version's custodian, `verify` and a failed rebuild for a remote check those blocks, and make the root damaged. It is then fetched, or committed again from the working file.
 
-**Test.** `crates/gannet-cli/tests/regressions/core/compacted_device_never_repairs_damaged_delta.py`
+**Test.** `crates/gannet-cli/tests/regressions/custody/compacted_device_never_repairs_damaged_delta.py`

@@ -8,4 +8,4 @@
 
 **Fix.** A read-only connection is not kept, so the retry opens the file again.
 
-**Test.** `crates/gannet-cli/tests/regressions/core/daemon_keeps_read_only_index_after_failed_open.py`
+**Test.** `crates/gannet-cli/tests/regressions/daemon/daemon_keeps_read_only_index_after_failed_open.py`

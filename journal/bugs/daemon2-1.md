@@ -4,4 +4,4 @@
 - **Showed.** The daemon printed `stalled` with `waiting_for_content` on every connection.
 - **Cause.** The fix of clients-5 counted every file without content, although a daemon fetches nothing for such a clone.
 - **Fix.** Waiting files are no problem while the repository defers its content.
-- **Tests.** `regressions/clients/no_content_clone_prevents_complete.py`.
+- **Tests.** `regressions/network/no_content_clone_prevents_complete.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Each retry of work that no relay holds allows one more round. Cost: the offers of the missing roots repeat, at intervals that grow to a minute.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/compacted_refill_is_never_retried.py`, also with `--space`.
+**Test.** `crates/gannet-cli/tests/regressions/custody/compacted_refill_is_never_retried.py`, also with `--space`.

@@ -4,4 +4,4 @@
 - **Showed.** A received file was absent, and the status was `pending` with `waiting_for_key`.
 - **Cause.** No list of problems examined the operations that could not be decrypted.
 - **Fix.** Before each checkout, a live member records whether its tree has such operations, and reports `waiting_for_key`.
-- **Tests.** `regressions/clients/complete_although_changes_wait_for_key.py`.
+- **Tests.** `regressions/daemon/complete_although_changes_wait_for_key.py`.

@@ -4,4 +4,4 @@
 - **How it showed.** Each sync reported `cannot check its access time: Permission denied`.
 - **Cause.** Root had created `.gannet/unread/` with mode 0700, and since the fix of power6-1 any error there deferred the file.
 - **Fix.** A denied permission counts as no link again, since no later attempt could succeed. Other errors still defer the file. Cost: space-1.
-- **Test.** `crates/gannet-cli/tests/regressions/power/sync_as_root_stops_commits_of_owner.py`
+- **Test.** `crates/gannet-cli/tests/regressions/faults/sync_as_root_stops_commits_of_owner.py`

@@ -8,4 +8,4 @@
 
 **Fix.** Paths keep their timers beside a scan that deletions postpone. The deletion of a path that was just written or deleted, or has a temporary name and an earlier event, does not prolong the wait for deletions.
 
-**Test.** `crates/gannet-cli/tests/regressions/files/temporary_files_stall_daemon_commits.py` and `crates/gannet-cli/tests/regressions/clients/full_scan_stalls_commits_while_ignored_files_are_deleted.py`, and two tests in `crates/gannet-daemon/src/debounce.rs`
+**Test.** `crates/gannet-cli/tests/regressions/daemon/temporary_files_stall_daemon_commits.py` and `crates/gannet-cli/tests/regressions/ignore/full_scan_stalls_commits_while_ignored_files_are_deleted.py`, and two tests in `crates/gannet-daemon/src/debounce.rs`

@@ -8,4 +8,4 @@
 
 **Fix.** The identity includes the mounts below the root, and an unmount event renews the watch too. Cost: one read of the mount table every 2 s. Only Linux lists mounts.
 
-**Test.** `crates/gannet-cli/tests/regressions/files/daemon_does_not_watch_mounted_drive.py` and `crates/gannet-cli/tests/regressions/clients/daemon_does_not_watch_remounted_subdirectory.py`
+**Test.** `crates/gannet-cli/tests/regressions/daemon/daemon_does_not_watch_mounted_drive.py` and `crates/gannet-cli/tests/regressions/daemon/daemon_does_not_watch_remounted_subdirectory.py`

@@ -8,4 +8,4 @@
 
 **Fix.** Before its snapshots, a commit lists the databases whose write lock is held and whose log has a commit beyond what the index shows. The daemon examines those again. It needs a platform that reports byte locks, which macOS is not.
 
-**Test.** `crates/gannet-cli/tests/regressions/files/daemon_misses_transaction_after_slow_fsync.py`
+**Test.** `crates/gannet-cli/tests/regressions/databases/daemon_misses_transaction_after_slow_fsync.py`

@@ -14,4 +14,4 @@ A deletion that is committed before the program writes the file again has alread
 
 **Cost.** A deliberate removal of most rows from a just-updated file that its editor keeps open for writing is committed only when the editor closes it.
 
-**Tests.** `files/intermediate_commit_disables_stale_save_check.py`; `a_half_written_stale_save_does_not_replace_the_update`, `a_stale_save_after_the_deletion_of_its_file_keeps_the_update`.
+**Tests.** `saves/intermediate_commit_disables_stale_save_check.py`; `a_half_written_stale_save_does_not_replace_the_update`, `a_stale_save_after_the_deletion_of_its_file_keeps_the_update`.

@@ -8,4 +8,4 @@
 
 **Fix.** A rename is an addition of the file, or of its whole set, in the deleting commit, whose target is live or restored too. Every omission is named. Cost: a rename that took two commits, or more than 4 GiB of one commit, looks like a copy and a deletion, so the old name returns too.
 
-**Tests.** `crates/gannet-cli/tests/regressions/files/restore_omits_files_with_equal_content.py`, `crates/gannet-cli/tests/regressions/known/restore_omits_files_moved_into_directory.py`, `crates/gannet-workdir/src/tests/conflicts/restore.rs`.
+**Tests.** `crates/gannet-cli/tests/regressions/restore/restore_omits_files_with_equal_content.py`, `crates/gannet-cli/tests/regressions/restore/restore_omits_files_moved_into_directory.py`, `crates/gannet-workdir/src/tests/conflicts/restore.rs`.

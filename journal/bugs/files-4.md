@@ -8,4 +8,4 @@
 
 **Fix.** A part that was deleted before the last version of the main part stays deleted and is named, unless the command names it.
 
-**Tests.** `crates/gannet-cli/tests/regressions/files/restore_revives_stale_spatial_index.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/restore/restore_revives_stale_spatial_index.py`.

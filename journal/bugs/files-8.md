@@ -8,4 +8,4 @@
 
 **Fix.** Only the named path decides whether it is absent.
 
-**Tests.** `crates/gannet-cli/tests/regressions/files/restore_of_deleted_set_part_does_nothing.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/restore/restore_of_deleted_set_part_does_nothing.py`.

@@ -10,4 +10,4 @@
 
 **Cost** saves9-1 is open again. It covers the same steps where the samples tie and the backup's path sorts last, or where the corrected row is in the draft's sample.
 
-**Test** `crates/gannet-cli/tests/regressions/files/stale_save_after_rename_beside_deleted_backup_drops_update.py`
+**Test** `crates/gannet-cli/tests/regressions/saves/stale_save_after_rename_beside_deleted_backup_drops_update.py`

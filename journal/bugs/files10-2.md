@@ -10,4 +10,4 @@
 
 **Cost** unread9-3, a needless conflict, is open again.
 
-**Test** `crates/gannet-cli/tests/regressions/files/unread_update_without_link_counts_as_read_after_restore.py`
+**Test** `crates/gannet-cli/tests/regressions/saves/unread_update_without_link_counts_as_read_after_restore.py`

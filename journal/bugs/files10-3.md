@@ -8,4 +8,4 @@
 
 **Fix** Not attempted. The fix of [saves9-2](saves9-2.md), which caused this, stays, because that bug was worse: `restore` revived an earlier file, even a purged one. Here `restore --at` still returns the version.
 
-**Test** `crates/gannet-cli/tests/regressions/files/restore_omits_own_version_after_second_deletion.py`
+**Test** `crates/gannet-cli/tests/regressions/restore/restore_omits_own_version_after_second_deletion.py`

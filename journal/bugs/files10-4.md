@@ -8,4 +8,4 @@
 
 **Fix.** A committed rename of an unread file links it under its new name. See [Unread updates](../unread-updates.md).
 
-**Test** `crates/gannet-cli/tests/regressions/files/renamed_unread_update_gets_no_link.py`
+**Test** `crates/gannet-cli/tests/regressions/saves/renamed_unread_update_gets_no_link.py`

@@ -8,4 +8,4 @@
 
 **Fix.** A checkout records that a file was unread when it removed it, also if the file had no link.
 
-**Test** `crates/gannet-cli/tests/regressions/files/export_over_recreated_unread_file_makes_conflict.py`
+**Test** `crates/gannet-cli/tests/regressions/network/export_over_recreated_unread_file_makes_conflict.py`

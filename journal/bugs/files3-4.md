@@ -4,4 +4,4 @@
 - **How it showed.** `mass_deletion` stayed, and held every later deletion.
 - **Cause.** The records of omitted files counted as missing files.
 - **Fix.** They no longer do, so the question ends.
-- **Test.** `crates/gannet-cli/tests/regressions/files/ignoring_held_deletion_keeps_it_held.py`
+- **Test.** `crates/gannet-cli/tests/regressions/ignore/ignoring_held_deletion_keeps_it_held.py`

@@ -8,4 +8,4 @@
 
 **Fix** A version that returns to its path keeps its earlier bases, and is not added to them. The record of a removed file has a flag if its link or marker proved that nothing had read it. Only then does the returning file get the unread mark and a link. Otherwise the content decides, so an edit of an update that was read before its removal causes no conflict. Earlier releases ignore the flag. A file that one of them removed has no such proof, nor has one on a file system without hard links.
 
-**Test** `crates/gannet-cli/tests/regressions/merge/restored_file_loses_update_to_stale_save.py`
+**Test** `crates/gannet-cli/tests/regressions/saves/restored_file_loses_update_to_stale_save.py`

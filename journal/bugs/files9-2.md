@@ -8,4 +8,4 @@
 
 **Fix** A file that was only moved keeps its link, since it may be read or return. A marker replaces a link only if the update has no other name, so nothing can read it afterwards. The marker stays until the record describes another file, and `was_never_read` accepts it, also if a new file reuses the inode number. If the marker cannot be created, the link stays, except that of a missing file on a full disk (faults8-3). The cost is one more hash of an unread update that the user renames.
 
-**Test** `crates/gannet-cli/tests/regressions/merge/stale_save_after_held_deletion_drops_update.py`
+**Test** `crates/gannet-cli/tests/regressions/saves/stale_save_after_held_deletion_drops_update.py`

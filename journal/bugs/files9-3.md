@@ -8,4 +8,4 @@
 
 **Fix** That of [limits-2](limits-2.md), which pairs the files by their rows.
 
-**Test** `crates/gannet-cli/tests/regressions/merge/stale_save_after_move_of_equal_names_drops_row.py`
+**Test** `crates/gannet-cli/tests/regressions/saves/stale_save_after_move_of_equal_names_drops_row.py`

@@ -12,4 +12,4 @@ The stored copy of [files8-2](files8-2.md) did not help, because any later conte
 
 **Cost** An edit whose commit adds another ignore file counts as a move, so the earlier rules stay while they alone ignore a file, which is listed as skipped. While such a version is stored, commits and checkouts read the log of that path.
 
-**Test** `crates/gannet-cli/tests/regressions/merge/new_ignore_file_ends_pending_rules.py`, and for the opposite case `merge/edit_supersedes_pending_rules.py`
+**Test** `crates/gannet-cli/tests/regressions/ignore/new_ignore_file_ends_pending_rules.py`, and for the opposite case `merge/edit_supersedes_pending_rules.py`

@@ -8,4 +8,4 @@
 
 **Fix** That of [limits-2](limits-2.md) covers equal forms. With `--backup` the copy has the old content exactly, and takes the pairing. If the copy has another file name and an unpaired new file has the old one, the old file is now also a source for the comparison of rows.
 
-**Test** `crates/gannet-cli/tests/regressions/merge/stale_save_after_rename_of_equal_forms_drops_row.py`
+**Test** `crates/gannet-cli/tests/regressions/saves/stale_save_after_rename_of_equal_forms_drops_row.py`

@@ -8,4 +8,4 @@
 
 **Fix** `recover_merge` first resumes suspended records, and keeps the journal while the record of a copy stays suspended. It costs one more read and fsync of that copy.
 
-**Test** `crates/gannet-cli/tests/regressions/power/failed_fsync_in_merge_ends_conflict.py`
+**Test** `crates/gannet-cli/tests/regressions/faults/failed_fsync_in_merge_ends_conflict.py`

@@ -5,4 +5,4 @@
 - **Cause.** A withdrawn, unexpired invitation can be granted again, and the admin's removal records nothing about it.
 - **Fix.** Before an admin's removal from the directory, the remover writes a `Block` for the key of each unused invitation. An import replaces such an invitation, and `reconcile` ends a concurrent grant of it. The block does not exclude a late use by a device that has already joined.
 - **Cost.** One directory entry per unused invitation, once. A removal by release 0.3.0 writes no block, and `invite revoke` then ends a link for good.
-- **Test.** `crates/gannet-cli/tests/regressions/access/withdrawn_invitation_survives_admin_removal.py`, and `admin_removal_replaces_ended_invitation.py` beside it.
+- **Test.** `crates/gannet-cli/tests/regressions/members/withdrawn_invitation_survives_admin_removal.py`, and `admin_removal_replaces_ended_invitation.py` beside it.

@@ -10,4 +10,4 @@
 
 **Cost.** One directory entry of an existing kind. A revocation by 0.3.0 writes none. A device stays a member if it uses the new grant, or Ann's sync admits it, before the revocation has taken effect there.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/concurrent_import_reopens_revoked_invitation.py`
+**Test.** `crates/gannet-cli/tests/regressions/members/concurrent_import_reopens_revoked_invitation.py`

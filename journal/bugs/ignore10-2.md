@@ -10,4 +10,4 @@
 
 **Cost** The copy variant of [private9-1](private9-1.md) is open again.
 
-**Test** `crates/gannet-cli/tests/regressions/merge/received_ignore_rules_spread_to_root.py`
+**Test** `crates/gannet-cli/tests/regressions/ignore/received_ignore_rules_spread_to_root.py`

@@ -8,4 +8,4 @@
 
 **Fix.** [Received rules live in the directory](../local-ignore-rules.md), so a copy or a move carries them, and no other directory gets them.
 
-**Test** `crates/gannet-cli/tests/regressions/merge/received_ignore_rules_miss_copy_over_directory.py`
+**Test** `crates/gannet-cli/tests/regressions/ignore/received_ignore_rules_miss_copy_over_directory.py`

@@ -10,4 +10,4 @@
 
 **Final fix.** [Received rules live in the directory](../local-ignore-rules.md), where the walk and the matcher for missing paths read the same ones.
 
-**Test** `crates/gannet-cli/tests/regressions/merge/retained_ignore_rules_delete_tracked_file.py`
+**Test** `crates/gannet-cli/tests/regressions/ignore/retained_ignore_rules_delete_tracked_file.py`

@@ -8,4 +8,4 @@
 
 **Fix.** [Received rules live in the directory](../local-ignore-rules.md), where the walk and the matcher for missing paths read the same ones.
 
-**Test** `crates/gannet-cli/tests/regressions/merge/postponed_ignore_rule_duplicates_renamed_file.py`
+**Test** `crates/gannet-cli/tests/regressions/ignore/postponed_ignore_rule_duplicates_renamed_file.py`

@@ -12,4 +12,4 @@ Cost: the commit of an edit reads and decrypts the unchanged part of the previou
 
 For a version that is already corrupt, see [limits-1](limits-1.md).
 
-**Tests.** `crates/gannet-cli/tests/regressions/inputs/false_chunk_digest_corrupts_later_edits.py`; `block_with_a_false_digest_is_not_reused` and `manifest_with_a_false_digest_is_not_reused` in gannet-content.
+**Tests.** `crates/gannet-cli/tests/regressions/custody/false_chunk_digest_corrupts_later_edits.py`; `block_with_a_false_digest_is_not_reused` and `manifest_with_a_false_digest_is_not_reused` in gannet-content.

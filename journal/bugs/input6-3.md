@@ -12,4 +12,4 @@ Cost: the commit of a rename or copy decrypts the stored content once. CPU time 
 
 For `compact`, see [limits-12](limits-12.md). For a rename that is already committed, see [limits-1](limits-1.md).
 
-**Tests.** `crates/gannet-cli/tests/regressions/inputs/rename_reuses_root_with_false_digest.py`, also with `--copy`.
+**Tests.** `crates/gannet-cli/tests/regressions/custody/rename_reuses_root_with_false_digest.py`, also with `--copy`.

@@ -8,4 +8,4 @@
 
 **Fix.** `ReachableBlocks` tracks the stated level and whether a block's children were listed. Erasure, eviction, compaction, the relay's quota, the purge's search and `bundle create` use it. `bundle apply` follows a block's own level. A home that the bug had damaged regained the version at its first sync with the fix, which ended at once. If every replica has erased the chunks, they are lost, and `cat` reports that.
 
-**Tests.** `crates/gannet-cli/tests/regressions/inputs/retention_erases_base_of_kept_delta.py`, `crates/gannet-cli/tests/regressions/inputs/bundle_omits_chunks_below_false_leaf.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/purge/retention_erases_base_of_kept_delta.py`, `crates/gannet-cli/tests/regressions/bundles/bundle_omits_chunks_below_false_leaf.py`.

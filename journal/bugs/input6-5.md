@@ -12,4 +12,4 @@ Cost: 0.3.0 cannot approve that extra release itself, and a review of purges may
 
 Still open: a current writer can list a new manifest over the same chunks as an unused root. That keeps the chunks on the relay without a report. No device fetches that root or has its key, and the writer could as well store a copy under another key, which nobody can recognize.
 
-**Tests.** `crates/gannet-cli/tests/regressions/inputs/unused_root_defeats_purge_silently.py`, also with `--late` and `--member`.
+**Tests.** `crates/gannet-cli/tests/regressions/purge/unused_root_defeats_purge_silently.py`, also with `--late` and `--member`.

@@ -10,4 +10,4 @@
 
 The script then failed on an idle machine, where eight threads contended for the store until the limit was reached: 16 s of CPU time in the dev profile, against less under load. A window of tiny blocks is now read by one thread, which takes 6 s.
 
-**Tests.** `crates/gannet-cli/tests/regressions/inputs/one_byte_chunks_stall_checkout.py`; `short_chunks_are_readable_up_to_what_a_rebase_can_keep` and `data_block_that_is_far_longer_than_its_content_is_rejected` in gannet-content.
+**Tests.** `crates/gannet-cli/tests/regressions/files/one_byte_chunks_stall_checkout.py`; `short_chunks_are_readable_up_to_what_a_rebase_can_keep` and `data_block_that_is_far_longer_than_its_content_is_rejected` in gannet-content.

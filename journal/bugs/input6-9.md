@@ -8,4 +8,4 @@
 
 **Fix.** A failed join leaves the repository if it has no operation and no remote. `bundle apply` does the same for such a repository in its own directory if the bundle has another id, which repairs what 0.3.0 or a crash left.
 
-**Tests.** `crates/gannet-cli/tests/regressions/inputs/damaged_bundle_header_blocks_intact_bundle.py`, also with `--released`.
+**Tests.** `crates/gannet-cli/tests/regressions/bundles/damaged_bundle_header_blocks_intact_bundle.py`, also with `--released`.

@@ -8,4 +8,4 @@
 
 **Fix.** The schema's text and the names in `sqlite_sequence` are decoded by the encoding in the header.
 
-**Tests.** `inputs/utf16_database_has_no_rows.py`, `leads/utf16_database_skips_key_reuse_check.py`; `a_row_of_the_same_day_under_the_same_key_is_no_correction`.
+**Tests.** `merge/utf16_database_has_no_rows.py`, `merge/utf16_database_skips_key_reuse_check.py`; `a_row_of_the_same_day_under_the_same_key_is_no_correction`.

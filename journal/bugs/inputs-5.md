@@ -8,4 +8,4 @@
 
 **Fix.** They are parsed once for each layout.
 
-**Tests.** `crates/gannet-cli/tests/regressions/inputs/merged_files_make_every_command_quadratic.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/merge/merged_files_make_every_command_quadratic.py`.

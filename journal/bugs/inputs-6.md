@@ -8,4 +8,4 @@
 
 **Fix.** The watch is renewed only once such a directory can be listed, and at most every 30 s for that reason.
 
-**Test.** `crates/gannet-cli/tests/regressions/inputs/unreadable_directory_rescans_forever.py` and `crates/gannet-cli/tests/regressions/clients/unreadable_directory_causes_a_full_scan_every_two_seconds.py`
+**Test.** `crates/gannet-cli/tests/regressions/daemon/unreadable_directory_rescans_forever.py` and `crates/gannet-cli/tests/regressions/daemon/unreadable_directory_causes_a_full_scan_every_two_seconds.py`

@@ -10,4 +10,4 @@
 
 **Cost.** The first edits of many just-updated files use one core.
 
-**Test.** `inputs/small_compressed_saves_exhaust_memory.py`.
+**Test.** `files/small_compressed_saves_exhaust_memory.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The library checks the compared versions under the directory's lock, and refuses without writing if one differs or has an uncommitted change.
 
-**Tests.** `crates/gannet-cli/tests/regressions/known/keep_version_drops_uncommitted_save.py`, `crates/gannet-workdir/src/tests/conflicts/restore.rs`.
+**Tests.** `crates/gannet-cli/tests/regressions/files/keep_version_drops_uncommitted_save.py`, `crates/gannet-workdir/src/tests/conflicts/restore.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** It is paired with the closest nearby record, and with none on a tie. Records that changed most cells are paired by their first cell if that is a key. Earlier views are repeated with the old pairing.
 
-**Tests.** `crates/gannet-cli/tests/regressions/known/csv_choice_acts_on_inserted_row.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/merge/csv_choice_acts_on_inserted_row.py`.

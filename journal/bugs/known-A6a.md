@@ -8,4 +8,4 @@
 
 **Fix.** Purged and erased files stay deleted, and are named.
 
-**Tests.** `crates/gannet-cli/tests/regressions/known/purged_file_blocks_directory_restore.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/purge/purged_file_blocks_directory_restore.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Both read the purges from the history. A purge of inline content has no release, so the message of its deleting commit identifies it. Only a restore that names the file undoes a pending purge.
 
-**Tests.** `crates/gannet-cli/tests/regressions/known/advised_restore_undoes_pending_purge.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/purge/advised_restore_undoes_pending_purge.py`.

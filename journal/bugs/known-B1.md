@@ -8,4 +8,4 @@
 
 **Fix.** It must also have the copy's modification time, which a rename keeps and a save does not. The inode would not serve on exFAT and FUSE, where it changes at each mount.
 
-**Tests.** `known/stale_save_equal_to_copy_drops_update.py`; `gannet-sim --directories --seed 131008988`.
+**Tests.** `saves/stale_save_equal_to_copy_drops_update.py`; `gannet-sim --directories --seed 131008988`.

@@ -8,4 +8,4 @@
 
 **Fix.** The path's history decides, as in [merge-10](merge-10.md).
 
-**Tests.** `crates/gannet-cli/tests/regressions/known/deletion_order_gives_different_conflicts.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/files/deletion_order_gives_different_conflicts.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A merge reads an absent version from another version with its digest.
 
-**Tests.** `crates/gannet-cli/tests/regressions/known/purge_keep_current_prevents_merge.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/purge/purge_keep_current_prevents_merge.py`.

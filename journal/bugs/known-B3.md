@@ -7,4 +7,4 @@
   would show a partial file, which breaks a promise in every update to close a window of one system call. Reserving the name that way and
   renaming over it leaves the window as it is, and shows an empty file. [Earlier measurements](../platforms.md#linux-without-an-exchange) cover the other sequences.
 - **Why it cannot be detected afterwards.** A save that is renamed into place after the last check and one that never happened leave the same directory, and the rename frees the save's only name.
-- **Test.** `crates/gannet-cli/tests/regressions/known/exfat_update_destroys_concurrent_save.py`, which is expected to fail.
+- **Test.** `crates/gannet-cli/tests/regressions/files/exfat_update_destroys_concurrent_save.py`, which is expected to fail.

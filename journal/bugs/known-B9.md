@@ -8,4 +8,4 @@
 
 **Fix.** It records in an empty file, in the data directory and beside the identity, that a relay has followed it, and then waits for that relay as for one that it names. Cost: syncs in the first 2 s after such a start wait.
 
-**Test.** `crates/gannet-cli/tests/regressions/known/restored_relay_reports_match_before_mirror.py`
+**Test.** `crates/gannet-cli/tests/regressions/relay/restored_relay_reports_match_before_mirror.py`

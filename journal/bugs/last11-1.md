@@ -8,4 +8,4 @@
 
 **Fix.** [Received rules live in the directory](../local-ignore-rules.md). A tracked file stays at its old path only if its own inode entered a directory that they ignore.
 
-**Test** `crates/gannet-cli/tests/regressions/merge/private_backup_undoes_deletion.py`
+**Test** `crates/gannet-cli/tests/regressions/ignore/private_backup_undoes_deletion.py`

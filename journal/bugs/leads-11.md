@@ -12,4 +12,4 @@
 
 **Limit.** A merge waits for no intermediate version, since a peer or a bundle may never have it. The device of the user who corrected the row has them, as does any that needs them as delta bases.
 
-**Tests.** `crates/gannet-cli/tests/regressions/leads/corrected_equal_insertion_is_duplicated.py`, `crates/gannet-merge/tests/merge/ambiguities.rs`.
+**Tests.** `crates/gannet-cli/tests/regressions/saves/corrected_equal_insertion_is_duplicated.py`, `crates/gannet-merge/tests/merge/ambiguities.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** The limit applies to each file's notices. A commit stores those of a batch in one write, so the cost stays linear.
 
-**Test.** `leads/stale_save_notices_stop_at_20.py`.
+**Test.** `saves/stale_save_notices_stop_at_20.py`.

@@ -9,4 +9,4 @@
 **Fix.** The history index has version 3, with the same tables. A later release must raise it whenever it migrates another database of the home.
 The first attempt kept an upgraded relay from starting on a full disk (store2-6), so that case keeps version 2 until a later start.
 
-**Test.** `crates/gannet-cli/tests/regressions/leads/old_release_appends_to_migrated_home.py`
+**Test.** `crates/gannet-cli/tests/regressions/upgrades/old_release_appends_to_migrated_home.py`

@@ -8,4 +8,4 @@
 
 **Fix.** It merges the members again, or fails. The commit rewrites a file only with the digest of its record, and otherwise leaves its versions live.
 
-**Tests.** `crates/gannet-cli/tests/regressions/leads/lost_view_cache_drops_row.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/merge/lost_view_cache_drops_row.py`.

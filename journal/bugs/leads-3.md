@@ -18,4 +18,4 @@
 Counting that as stale would undo every such deletion, and would duplicate rows
 that she corrects heavily. Only an unread update decides it, and that proof is used.
 
-**Test.** `leads/identical_line_hides_stale_save.py` passes. Its variant `--require-rows` is an expected failure.
+**Test.** `saves/identical_line_hides_stale_save.py` passes. Its variant `--require-rows` is an expected failure.

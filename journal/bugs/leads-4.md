@@ -4,4 +4,4 @@
 - **How it showed.** The conflict ended without the colleague's row.
 - **Cause.** Only the main file was imported.
 - **Fix.** After each run of the tool its log is applied, and an unfinished transaction refuses the result.
-- **Test.** `crates/gannet-cli/tests/regressions/leads/merge_tool_wal_is_dropped.py`
+- **Test.** `crates/gannet-cli/tests/regressions/merge/merge_tool_wal_is_dropped.py`

@@ -8,4 +8,4 @@
 
 **Fix.** A repair adopts from a pack that awaits compaction only for repositories with damage, and makes the releases due again.
 
-**Test.** `crates/gannet-cli/tests/regressions/leads/relay_repair_reindexes_purged_blocks.py`
+**Test.** `crates/gannet-cli/tests/regressions/purge/relay_repair_reindexes_purged_blocks.py`

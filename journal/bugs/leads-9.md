@@ -8,4 +8,4 @@
 
 **Fix.** The last content comes from the history: the versions that no edit supersedes, without those whose deletion precedes another's.
 
-**Tests.** `crates/gannet-cli/tests/regressions/leads/restore_after_concurrent_deletions_returns_older_content.py`, `crates/gannet-workdir/src/tests/conflicts/restore.rs`.
+**Tests.** `crates/gannet-cli/tests/regressions/restore/restore_after_concurrent_deletions_returns_older_content.py`, `crates/gannet-workdir/src/tests/conflicts/restore.rs`.

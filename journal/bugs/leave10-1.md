@@ -8,4 +8,4 @@
 
 **Fix.** `sync` sends the reports on a second thread while it syncs, as the daemon does, so each has the whole timeout. Sending them first would let an unresponsive former remote use up the timeout of the sync. Cost: while a report is due, a sync can have two connections to one relay.
 
-**Test.** `crates/gannet-cli/tests/regressions/known/report_of_offline_leave_starves_behind_silent_remote.py`
+**Test.** `crates/gannet-cli/tests/regressions/custody/report_of_offline_leave_starves_behind_silent_remote.py`

@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** `crates/gannet-cli/tests/regressions/known/restored_conflict_copy_is_reported_as_disk_damage.py`
+**Test.** `crates/gannet-cli/tests/regressions/custody/restored_conflict_copy_is_reported_as_disk_damage.py`

@@ -8,4 +8,4 @@
 
 **Fix.** Not attempted. Giving the sync only the remaining timeout would repeat [leave10-1](leave10-1.md) for the sync itself: one unresponsive relay would leave no time for the repositories on other relays. That is from reading the code.
 
-**Test.** `crates/gannet-cli/tests/regressions/known/link_extension_doubles_sync_timeout.py`
+**Test.** `crates/gannet-cli/tests/regressions/members/link_extension_doubles_sync_timeout.py`

@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** `crates/gannet-cli/tests/regressions/known/purge_leaves_obsolete_conflict_copy_after_restore.py`
+**Test.** `crates/gannet-cli/tests/regressions/purge/purge_leaves_obsolete_conflict_copy_after_restore.py`

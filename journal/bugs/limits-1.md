@@ -12,4 +12,4 @@ Cost: `verify` reads and decrypts the device's own current content once more. It
 
 **Limits.** `status` says `safe` until the first `verify`, since it decrypts nothing ([storage9-8](storage9-8.md)). `verify` does not check superseded versions, or those that an earlier release compacted or evicted.
 
-**Tests.** `crates/gannet-cli/tests/regressions/inputs/corrupt_version_of_0_3_0_is_reported_safe.py` and `corrupt_version_of_0_3_0_is_not_stored_again.py` beside it.
+**Tests.** `crates/gannet-cli/tests/regressions/upgrades/corrupt_version_of_0_3_0_is_reported_safe.py` and `corrupt_version_of_0_3_0_is_not_stored_again.py` beside it.

@@ -8,4 +8,4 @@
 
 **Fix.** A non-admin's removal ends only its own link. It blocks the key in imports unless the directory lists the remover for another person than that key, so an older file still does not bring back a stolen tablet.
 
-**Test.** `crates/gannet-cli/tests/regressions/inputs/reader_blocks_key_in_organization.py`.
+**Test.** `crates/gannet-cli/tests/regressions/members/reader_blocks_key_in_organization.py`.

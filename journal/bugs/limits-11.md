@@ -8,4 +8,4 @@
 
 **Fix.** A key can be a courier if a cutoff excludes each of its grants and none is revoked, in whatever order they arrived. Its access then rests on a current writer's consent alone, so a thief gains nothing. A relay of 0.4.0 still refuses it.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/grant_before_removal_ends_courier.py`.
+**Test.** `crates/gannet-cli/tests/regressions/bundles/grant_before_removal_ends_courier.py`.

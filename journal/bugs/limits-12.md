@@ -8,4 +8,4 @@
 
 **Fix.** `compact` keeps the blocks of that version and compacts the rest. The check of a compacted device's kept blocks no longer fails on such a version either. Cost: none.
 
-**Test.** `crates/gannet-cli/tests/regressions/inputs/invalid_version_makes_compact_fail.py`.
+**Test.** `crates/gannet-cli/tests/regressions/custody/invalid_version_makes_compact_fail.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The directory is registered last, after its first entry. A failure removes the two key files if they hold the new keys or are empty, and the registry is readable and lacks the organization. A killed command still leaves them, and the repeated one names the file: an existing key may belong to another device's organization, so it is never reused or replaced.
 
-**Test.** `crates/gannet-cli/tests/regressions/power/failed_organization_create_cannot_be_repeated.py`, and `organization_create_fails_at_any_write.py` beside it.
+**Test.** `crates/gannet-cli/tests/regressions/faults/failed_organization_create_cannot_be_repeated.py`, and `organization_create_fails_at_any_write.py` beside it.

@@ -14,4 +14,4 @@
 
 **Final fix.** Each file that arrives while a checkout displaces a loaded one counts as an update, whatever its format, so no save supersedes it unread. If a program has read it, the save is compared with a removed file that it starts with, and otherwise gets at most a notice. See [Unread updates](../unread-updates.md).
 
-**Test.** `crates/gannet-cli/tests/regressions/files/stale_save_after_unrecognized_rename_drops_update.py`, and `stale_save_after_edited_renames_drops_update.py` beside it.
+**Test.** `crates/gannet-cli/tests/regressions/saves/stale_save_after_unrecognized_rename_drops_update.py`, and `stale_save_after_edited_renames_drops_update.py` beside it.

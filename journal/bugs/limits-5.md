@@ -24,8 +24,8 @@ The time and memory of `commit`, from one run each on an overloaded machine, bef
 | bzip2 bomb, 4 GB of zeros | 0.1 s | 2.7 s, 49 MB |
 | 12,000 mutated xz, bzip2, Zstandard and ZIP files | all committed | all committed, 1.3 s, 94 MB |
 
-**Still open.** The independent tester of the search for secrets saved a letter with an admin link as a PDF file with a FlateDecode content stream. A reader received it, and joined as an admin. Only the raw bytes of a PDF file are searched. `access/invitation_in_compressed_pdf_stream_is_synced.py` shows it. See also [private9-2](private9-2.md).
+**Still open.** The independent tester of the search for secrets saved a letter with an admin link as a PDF file with a FlateDecode content stream. A reader received it, and joined as an admin. Only the raw bytes of a PDF file are searched. `members/invitation_in_compressed_pdf_stream_is_synced.py` shows it. See also [private9-2](private9-2.md).
 
 **Still not searched,** and not attempted: images, other large binary files, compressed parts of PDF and tar files, encrypted archives, formats such as 7z, a nested ZIP file above 16 MiB, and content beyond those bounds.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/invitation_in_unsearched_file_is_synced.py`, `secret_in_large_or_compressed_file_is_committed.py` beside it, and those in `crates/gannet-workdir-rules/src/archive.rs`.
+**Test.** `crates/gannet-cli/tests/regressions/members/invitation_in_unsearched_file_is_synced.py`, `secret_in_large_or_compressed_file_is_committed.py` beside it, and those in `crates/gannet-workdir-rules/src/archive.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** Before it writes anything, a purge records the operations that it cannot decrypt, by epoch. The sync that brings an epoch's key records the versions of the purged path that those operations wrote or superseded, except what `--keep-current` keeps. `status` and `release list` name them until any admin purges them. Erasing them unasked was rejected, since the admin never saw them. Cost: one pass over the history when such a key arrives. Only the purging device knows, and a purge by an earlier release left no record.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/release_list_omits_undecryptable_versions.py`, also with `--keep-current` and `--other-path`.
+**Test.** `crates/gannet-cli/tests/regressions/purge/release_list_omits_undecryptable_versions.py`, also with `--keep-current` and `--other-path`.

@@ -8,4 +8,4 @@
 
 **Fix.** The working directory tells the two apart: in a conflict, it removed a conflict copy after the file. Otherwise a `restore` that names the file brings back the deleted version, which merges or conflicts with the colleague's. The deletion must be this device's, and concurrent with an edit ([saves9-2](saves9-2.md)). Once the user has saved the file again, and for a file set or a directory, it still takes `restore --at`.
 
-**Test.** `crates/gannet-cli/tests/regressions/power/restore_omits_own_rows_after_checked_out_edit.py`. `restore_keeps_resolved_conflict.py` beside it has the opposite case.
+**Test.** `crates/gannet-cli/tests/regressions/faults/restore_omits_own_rows_after_checked_out_edit.py`. `restore_keeps_resolved_conflict.py` beside it has the opposite case.

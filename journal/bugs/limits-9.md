@@ -8,4 +8,4 @@
 
 **Fix.** The notice is stored before the removals. The hashes of the counted paths are kept until the checkout ends, so that a repeated one does not count them again.
 
-**Test.** `crates/gannet-cli/tests/regressions/power/killed_checkout_loses_notice_of_deletions.py`.
+**Test.** `crates/gannet-cli/tests/regressions/faults/killed_checkout_loses_notice_of_deletions.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It restores their view, as a version with a lineage. If they do not merge, each returns, as a conflict. Rows that an earlier restore dropped are still in the history: `restore --at` an operation before the deletion returns them.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/restore_of_deleted_merged_file_loses_rows.py`, `crates/gannet-cli/tests/regressions/reports/restore_of_merged_file_drops_rows.py`, `crates/gannet-workdir/src/tests/conflicts/restore.rs`.
+**Tests.** `crates/gannet-cli/tests/regressions/merge/restore_of_deleted_merged_file_loses_rows.py`, `crates/gannet-cli/tests/regressions/merge/restore_of_merged_file_drops_rows.py`, `crates/gannet-workdir/src/tests/conflicts/restore.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** It supersedes the deleted versions and their deletion, also with `--at`. A version without parents that has the content which the preceding deletion removed continues those versions, which covers files that 0.3.0 restored. Devices of 0.3.0 list a conflict for them.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/restored_file_has_no_common_ancestor.py`, `crates/gannet-workdir/src/tests/conflicts/restore.rs`, `crates/gannet-cli/tests/regressions/merge/file_restored_by_0_3_0_has_no_common_ancestor.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/restore/restored_file_has_no_common_ancestor.py`, `crates/gannet-workdir/src/tests/conflicts/restore.rs`, `crates/gannet-cli/tests/regressions/upgrades/file_restored_by_0_3_0_has_no_common_ancestor.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** If concurrent versions start an empty file with different first lines, uniting them needs a choice. If they are records, the message says to copy them into one file.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/headerless_csv_records_are_joined.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/members/headerless_csv_records_are_joined.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** An unselected file that merges automatically is not listed. If its merge is refused, the devices that have it list that, as does this one once it is pinned.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/evicted_merged_file_is_reported_as_conflict.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/custody/evicted_merged_file_is_reported_as_conflict.py`.

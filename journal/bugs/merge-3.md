@@ -19,4 +19,4 @@ Such a save has the bytes of a stale save that appends a similar row, so it gets
 
 **Cost.** A save that lacks received records reads its bases a second time. A correction of a just-received row prints a warning.
 
-**Tests.** `merge/correcting_new_row_duplicates_it.py`, `reports/correction_of_received_rows_duplicates_them.py`, `merge/advised_restore_returns_replaced_version.py`; `a_table_that_lacks_received_rows_is_stale_unless_it_corrects_each`.
+**Tests.** `saves/correcting_new_row_duplicates_it.py`, `saves/correction_of_received_rows_duplicates_them.py`, `merge/advised_restore_returns_replaced_version.py`; `a_table_that_lacks_received_rows_is_stale_unless_it_corrects_each`.

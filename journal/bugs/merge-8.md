@@ -8,4 +8,4 @@
 
 **Fix.** The merge needs a choice if it takes a geometry from a head whose system, type or dimensions differ from the merged ones. Edits of attributes still merge. The check reads only the heads, so it covers versions that 0.3.0 wrote. Gannet does not reproject.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/reprojected_layer_gets_features_in_old_crs.py`, `crates/gannet-cli/tests/regressions/reports/geopackage_merge_mixes_coordinate_systems.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/merge/reprojected_layer_gets_features_in_old_crs.py`, `crates/gannet-cli/tests/regressions/merge/geopackage_merge_mixes_coordinate_systems.py`.

@@ -10,4 +10,4 @@
 
 Such findings are `Evidence`, which follows the encoded lineage, where 0.3.0 ignores it. It never affects the primary, so both releases assign the same ids. An edit that 0.3.0 made on a view has none, and gets only the checks of the heads. An automatic CSV merge also runs under the rules of 0.3.0, which doubles its time, and is refused if the records differ. A cached view is checked again after the upgrade.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/csv_title_line_is_taken_for_header.py`, `crates/gannet-cli/tests/regressions/reports/csv_title_row_is_parsed_as_header.py`, `crates/gannet-merge/tests/merge/ambiguities.rs`.
+**Tests.** `crates/gannet-cli/tests/regressions/merge/csv_title_line_is_taken_for_header.py`, `crates/gannet-cli/tests/regressions/merge/csv_title_row_is_parsed_as_header.py`, `crates/gannet-merge/tests/merge/ambiguities.rs`.

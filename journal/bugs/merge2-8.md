@@ -8,4 +8,4 @@
 
 **Fix.** It looks at nodes too, and the check of leads-11 compares earlier values of rows.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/corrected_equal_insertion_on_merged_file_is_doubled.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/saves/corrected_equal_insertion_on_merged_file_is_doubled.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Chunks are equal if their block ids or their known digests are. A stalled database is updated by the next sync.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/small_database_update_fails_digest_check_forever.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/databases/small_database_update_fails_digest_check_forever.py`.

@@ -8,7 +8,7 @@
 
 **Fix.** It exits with status 1, and advises the command on a device that shows the merged file.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/merge_with_purged_ancestor_advises_sync_forever.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/purge/merge_with_purged_ancestor_advises_sync_forever.py`.
 
 **Still open.** After `purge --keep-current` and a concurrent edit, the purging device lists a conflict that other devices merge. Expected to fail: `crates/gannet-cli/tests/regressions/merge/purging_device_lists_conflict_that_others_merge.py`.
 

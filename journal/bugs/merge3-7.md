@@ -8,4 +8,4 @@
 
 **Fix.** Deletions count.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/deleted_export_makes_only_later_devices_refuse.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/network/deleted_export_makes_only_later_devices_refuse.py`.

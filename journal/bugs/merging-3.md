@@ -8,4 +8,4 @@
 
 **Fix.** That of merge-5.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/ids_copied_from_open_database_are_not_checked.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/databases/ids_copied_from_open_database_are_not_checked.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** They are dated to its end. Cost: one more write of the state, without an fsync.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/slow_commit_ends_deletion_window.py`
+**Test.** `crates/gannet-cli/tests/regressions/daemon/slow_commit_ends_deletion_window.py`

@@ -8,4 +8,4 @@
 
 **Fix.** It is now.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/courier_removal_is_refused_at_quota.py`
+**Test.** `crates/gannet-cli/tests/regressions/bundles/courier_removal_is_refused_at_quota.py`

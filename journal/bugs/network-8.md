@@ -10,4 +10,4 @@
 
 **Limit.** The first watch of a directory is never skipped, since a sync must not be complete before its first scan. So a daemon that starts while a mount hangs still waits for it ([network-9](network-9.md)). Each hung directory can also occupy one of the six threads for passes ([network7-3](network7-3.md)).
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/hung_mount_stops_other_repositories.py`
+**Test.** `crates/gannet-cli/tests/regressions/daemon/hung_mount_stops_other_repositories.py`

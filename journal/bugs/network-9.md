@@ -8,4 +8,4 @@
 
 **Not fixed.** Skipping a directory after 1 s, as later checks do, would also skip a slow disk, and the daemon would report `complete` before its first scan. A fix needs a state for a directory that was never scanned.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/hung_mount_blocks_start_of_daemon.py`, expected to fail.
+**Test.** `crates/gannet-cli/tests/regressions/daemon/hung_mount_blocks_start_of_daemon.py`, expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** A neighbour is slow if any of its connections is, and the permits of its roots are then requested. Its stream stays exclusive only at the same minimum rate. A change to streams alone did not fix the first case. Cost: such content may cross the uplink twice.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/peer_rate_limit_holds_back_relay_download.py`
+**Test.** `crates/gannet-cli/tests/regressions/network/peer_rate_limit_holds_back_relay_download.py`

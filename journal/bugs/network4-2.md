@@ -8,4 +8,4 @@
 
 **Fix.** A failed handshake resolves the name again, at most every 2.9 s, and so does a change of the network or "Sync now". Those two also end an attempt that has passed its timeout. Resolving alone was not enough. Without such an event, HTTPS is still probed only every 180 s.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/captive_portal_address_blocks_daemon_after_sign_in.py`
+**Test.** `crates/gannet-cli/tests/regressions/network/captive_portal_address_blocks_daemon_after_sign_in.py`

@@ -8,4 +8,4 @@
 
 **Fix.** When a daemon reloads changed settings for a key, it closes that key's accepted connections, and the peer dials again. `gannet serve` does not reload, so its open connections keep their rate limits.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/remote_set_is_ignored_by_accepted_connection.py`
+**Test.** `crates/gannet-cli/tests/regressions/daemon/remote_set_is_ignored_by_accepted_connection.py`

@@ -8,4 +8,4 @@
 
 **Fix.** Every connection with a budget reads the record between its saves, and saves after each 64th of the remainder. Six syncs now use under 5.1 MB. Cost: an idle connection with a budget reads one small file up to 4 times a second. Downloads in flight remain unbounded (clients-10).
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/concurrent_uploads_exceed_daily_budget.py`
+**Test.** `crates/gannet-cli/tests/regressions/network/concurrent_uploads_exceed_daily_budget.py`

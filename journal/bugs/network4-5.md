@@ -8,4 +8,4 @@
 
 **Fix.** For an unchecked relay it uses the holding status, as `status` does.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/sync_succeeds_on_acknowledgement_of_unchecked_relay.py`
+**Test.** `crates/gannet-cli/tests/regressions/network/sync_succeeds_on_acknowledgement_of_unchecked_relay.py`

@@ -8,4 +8,4 @@
 
 **Fix.** A sync, a daemon and a bundle record them before any operation arrives.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/repeated_announcement_is_ignored_after_upgrade.py`
+**Test.** `crates/gannet-cli/tests/regressions/upgrades/repeated_announcement_is_ignored_after_upgrade.py`

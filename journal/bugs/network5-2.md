@@ -11,4 +11,4 @@ A portal that holds connections to the relay's real address looks like a slow re
 
 **Cost.** One DNS query per 5 s while a handshake is silent.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/silent_captive_portal_blocks_daemon_after_sign_in.py`
+**Test.** `crates/gannet-cli/tests/regressions/network/silent_captive_portal_blocks_daemon_after_sign_in.py`

@@ -10,4 +10,4 @@
 
 **Limit.** A URL has no date, so one that is older than the announcement wins too. An announcement that arrives only in a later sync, as after an interrupted clone, still sets the first port. `remote set --url` corrects both.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/former_announcement_replaces_https_port_of_clone.py`, also with `--join`.
+**Test.** `crates/gannet-cli/tests/regressions/network/former_announcement_replaces_https_port_of_clone.py`, also with `--join`.

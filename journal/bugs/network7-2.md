@@ -10,4 +10,4 @@
 
 **Not undone.** Without grants, a `sync` beside a daemon spends twice the budget on a paid link. With them the budget holds, the status is true, and the transfer resumes on the next day or with a higher budget.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/budget_adds_traffic_to_download.py`, expected to fail.
+**Test.** `crates/gannet-cli/tests/regressions/network/budget_adds_traffic_to_download.py`, expected to fail.

@@ -8,4 +8,4 @@
 
 **Not fixed.** Both also occur without the fix of network-8, so undoing that gains nothing. More threads only move the limit, and a probe of each inner mount is a further timeout. Not renewing the watch would miss the edits on a drive that is mounted there. A fix needs watches that are set up on another thread, as network-9 does, and was not attempted.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/hung_mount_occupies_all_worker_threads.py`, also with `--subdirectory`, expected to fail.
+**Test.** `crates/gannet-cli/tests/regressions/daemon/hung_mount_occupies_all_worker_threads.py`, also with `--subdirectory`, expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** They are computed from the changed paths and the other parts of their sets.
 
-**Tests.** In `crates/gannet-cli/tests/regressions/`: `clients/lone_part_of_pinned_set_disables_content_cache.py`. `files/pin_fetches_part_whose_main_part_arrives_later.py` checks that the later part still selects the file.
+**Tests.** In `crates/gannet-cli/tests/regressions/`: `daemon/lone_part_of_pinned_set_disables_content_cache.py`. `files/pin_fetches_part_whose_main_part_arrives_later.py` checks that the later part still selects the file.

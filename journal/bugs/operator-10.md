@@ -8,4 +8,4 @@
 
 **Fix.** Opening indexes such packs, and the history's roots are registered (operator-1). A root that this device wrote and that the index does not account for is unconfirmed: it counts as not held, `verify` reports it, and remotes are asked. It becomes damaged only when one lacks it, so evicted content is not fetched again. Cost: one `stat` per pack at each open.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/lost_block_index_is_not_reported.py`, `crates/gannet-store/tests/registration.rs`
+**Test.** `crates/gannet-cli/tests/regressions/custody/lost_block_index_is_not_reported.py`, `crates/gannet-store/tests/registration.rs`

@@ -8,4 +8,4 @@
 
 **Fix.** It marks the pack, as does a scan that finds a second copy of a block. Copies that 0.3.0 left are found by one `--repair`.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/purge_skips_copy_on_returned_volume.py`
+**Test.** `crates/gannet-cli/tests/regressions/purge/purge_skips_copy_on_returned_volume.py`

@@ -4,4 +4,4 @@
 - **How it showed.** A member that was added concurrently with a removal waited for its key permanently.
 - **Cause.** Only a sync maintained the membership.
 - **Fix.** `bundle create` and `bundle apply` do too.
-- **Test.** `crates/gannet-cli/tests/regressions/operator/bundles_never_share_rotated_key.py`
+- **Test.** `crates/gannet-cli/tests/regressions/bundles/bundles_never_share_rotated_key.py`

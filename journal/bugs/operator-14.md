@@ -8,4 +8,4 @@
 
 **Fix.** The creation starts again if a listed root has lost a block. Cost: the bundle is written twice then. A bundle that 0.3.0 wrote with that warning must not be a base.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/increment_omits_content_that_base_lacks.py`
+**Test.** `crates/gannet-cli/tests/regressions/bundles/increment_omits_content_that_base_lacks.py`

@@ -8,4 +8,4 @@
 
 **Fix.** It lists the roots that the history names. The custody rule still decides for each.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/courier_leave_frees_nothing.py`
+**Test.** `crates/gannet-cli/tests/regressions/bundles/courier_leave_frees_nothing.py`

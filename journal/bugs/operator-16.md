@@ -8,4 +8,4 @@
 
 **Fix.** A relay rewrites a pack under its own name: it writes a new file, points the index at it and renames it over the old one. Whenever rsync opens that name, the file has every live block. Keeping moves on one volume would not do, since the same race exists between two files. Cost: a rewrite needs free space for the pack's live blocks, or else only holes are punched, and one transaction moves all its rows.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/backup_misses_blocks_moved_by_compaction.py`, `crates/gannet-store/tests/erasure.rs`
+**Test.** `crates/gannet-cli/tests/regressions/custody/backup_misses_blocks_moved_by_compaction.py`, `crates/gannet-store/tests/erasure.rs`

@@ -8,4 +8,4 @@
 
 **Fix.** `verify`, the scrub and compaction rewrite the header of a block whose bytes match its id. A pack that fails no longer stops the compaction of the others. Cost: one small read per scrubbed block.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/damaged_record_header_fails_every_sync.py`
+**Test.** `crates/gannet-cli/tests/regressions/custody/damaged_record_header_fails_every_sync.py`

@@ -8,4 +8,4 @@
 
 **Fix.** The need to register is stored with the recovered blocks (operator-1), and every repair, `verify`, `status` and sync honours it.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/interrupted_repair_skips_unpushed_versions.py`
+**Test.** `crates/gannet-cli/tests/regressions/custody/interrupted_repair_skips_unpushed_versions.py`

@@ -8,4 +8,4 @@
 
 **Fix.** A volume's return makes the registration of its repositories due (operator-1).
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/returned_volume_is_not_acknowledged.py`, `crates/gannet-store/tests/registration.rs`
+**Test.** `crates/gannet-cli/tests/regressions/relay/returned_volume_is_not_acknowledged.py`, `crates/gannet-store/tests/registration.rs`

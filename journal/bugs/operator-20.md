@@ -8,4 +8,4 @@
 
 **Fix.** A path that was a volume at the previous start stays offline until it has a marker. `volumes.txt` keeps that list in backups too. Cost: a replaced disk needs an empty `gannet-volume` file.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/start_without_mount_hides_held_content.py`, `crates/gannet-store/tests/registration.rs`
+**Test.** `crates/gannet-cli/tests/regressions/relay/start_without_mount_hides_held_content.py`, `crates/gannet-store/tests/registration.rs`

@@ -8,4 +8,4 @@
 
 **Fix.** It indexes them (operator-10). Cost: that start reads every pack.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/restore_without_repair_serves_no_content.py`
+**Test.** `crates/gannet-cli/tests/regressions/custody/restore_without_repair_serves_no_content.py`

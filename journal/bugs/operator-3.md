@@ -8,4 +8,4 @@
 
 **Fix.** The relay registers its roots before it starts its mirrors.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/restored_relay_mirrors_no_content.py`
+**Test.** `crates/gannet-cli/tests/regressions/relay/restored_relay_mirrors_no_content.py`

@@ -8,4 +8,4 @@
 
 **Fix.** Erasure waits while a configured volume with blocks of the repository is offline, and continues when it returns or leaves the command line. Retention also waits while a damaged version lacks a manifest. A purge does not wait for that, because the manifest may never return, and a holder that offers the version has all its blocks. Cost: space is freed later.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/release_with_offline_volume_erases_current_files.py`, `crates/gannet-store/tests/registration.rs`
+**Test.** `crates/gannet-cli/tests/regressions/purge/release_with_offline_volume_erases_current_files.py`, `crates/gannet-store/tests/registration.rs`

@@ -8,4 +8,4 @@
 
 **Fix.** The block store declines the roots and refuses the blocks of a dropped repository, whatever the connection. `--undo` expires the senders' records of that. Each start deletes such blocks again, as after a restore.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/relay_drop_is_undone_by_open_connections.py`
+**Test.** `crates/gannet-cli/tests/regressions/relay/relay_drop_is_undone_by_open_connections.py`

@@ -8,4 +8,4 @@
 
 **Fix.** It does. A volume whose write has failed is logged, and the others are preferred for a minute. A repair skips read-only packs.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/read_only_volume_blocks_uploads.py`
+**Test.** `crates/gannet-cli/tests/regressions/relay/read_only_volume_blocks_uploads.py`

@@ -8,4 +8,4 @@
 
 **Fix.** Such a volume is offline, with the cause in the log, provided that the data directory is readable, so that running out of file descriptors takes no volume offline. The scrub likewise logs and skips a block that it cannot read.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/unreadable_volume_stops_all_volumes.py`, `crates/gannet-store/tests/blocks.rs`
+**Test.** `crates/gannet-cli/tests/regressions/relay/unreadable_volume_stops_all_volumes.py`, `crates/gannet-store/tests/blocks.rs`

@@ -8,4 +8,4 @@
 
 **Fix.** Erasure waits for the volume (operator-4), and a volume's return makes the releases due again. `relay drop` removes the rows of offline volumes too, whose packs are compacted when they return.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/erasure_with_offline_volume_keeps_content.py`
+**Test.** `crates/gannet-cli/tests/regressions/purge/erasure_with_offline_volume_keeps_content.py`

@@ -8,4 +8,4 @@
 
 **Fix.** The relay keeps a spare file of 1 MiB, as a home does. It is deleted on a full disk for a change of the rules, or for the control file at the start, and written again once there is room.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/relay_drop_fails_on_full_disk.py`
+**Test.** `crates/gannet-cli/tests/regressions/relay/relay_drop_fails_on_full_disk.py`

@@ -8,4 +8,4 @@
 
 **Fix.** A mirror's operations are exempt from the quota, so members of the old relay also get the announcement. Cost: the mirror's own quota bounds them instead.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/mirror_of_relay_at_quota_gets_no_content.py`
+**Test.** `crates/gannet-cli/tests/regressions/relay/mirror_of_relay_at_quota_gets_no_content.py`

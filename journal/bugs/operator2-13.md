@@ -8,4 +8,4 @@
 
 **Fix.** It indexes them (operator-10), and registers their roots as the history returns (operator-2).
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/purge_misses_volume_after_data_loss.py`
+**Test.** `crates/gannet-cli/tests/regressions/purge/purge_misses_volume_after_data_loss.py`

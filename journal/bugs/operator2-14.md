@@ -10,4 +10,4 @@
 Since [operator2-11](operator2-11.md), blocks follow a refused exchange. The exemption still stays: without it, the old relay's members would miss the announcement, and the move's pending count would never reach 0.
 A budget for an initiator's pull was designed and not built. A pusher states its revocations in `Open`, but a puller learns of one only after the operations before it. A mirror that stopped pulling at its quota would therefore go on serving a removed member, which is worse than the excess.
 
-**Test.** `operator/mirror_exceeds_repository_quota.py` and its variant `--pushed`, expected failures.
+**Test.** `relay/mirror_exceeds_repository_quota.py` and its variant `--pushed`, expected failures.

@@ -4,4 +4,4 @@
 - **How it showed.** The deleted file returned, and an edited one was in conflict.
 - **Cause.** As core-8: the repair's checkout ended the wait for the lost versions.
 - **Fix.** That of core-8.
-- **Test.** `crates/gannet-cli/tests/regressions/operator/offline_repair_revives_deleted_files.py`
+- **Test.** `crates/gannet-cli/tests/regressions/custody/offline_repair_revives_deleted_files.py`

@@ -8,4 +8,4 @@
 
 **Fix.** They are the lowest among the remotes with the same pin, or else among the relays, or else among the peers.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/announced_relay_has_no_budget.py`
+**Test.** `crates/gannet-cli/tests/regressions/network/announced_relay_has_no_budget.py`

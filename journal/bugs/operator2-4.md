@@ -4,4 +4,4 @@
 - **How it showed.** `join` asked the retired relay for the others.
 - **Cause.** Their URLs are recorded when the invitation is created.
 - **Fix.** `join` also asks the link's announced relays for them, and uses those that each repository has announced. Recording the URLs again would make an import quadratic in the invitations.
-- **Test.** `crates/gannet-cli/tests/regressions/operator/reissued_invitation_uses_retired_relay.py`
+- **Test.** `crates/gannet-cli/tests/regressions/members/reissued_invitation_uses_retired_relay.py`

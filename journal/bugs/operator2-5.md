@@ -8,4 +8,4 @@
 
 **Fix.** `ID.announced` also has the ids of the announcing operations. A URL that 0.3.0 recorded counts as seen for the announcements that the first run finds, so an upgrade adds no retired relay; a member that has missed one needs a new announcement.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/repeated_announcement_is_ignored.py`
+**Test.** `crates/gannet-cli/tests/regressions/network/repeated_announcement_is_ignored.py`

@@ -8,4 +8,4 @@
 
 **Fix.** The store refuses to open with two directories that have one marker, and names both.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/copied_volume_loses_blocks_at_restart.py`
+**Test.** `crates/gannet-cli/tests/regressions/relay/copied_volume_loses_blocks_at_restart.py`

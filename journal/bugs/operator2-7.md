@@ -8,4 +8,4 @@
 
 **Fix.** Both need an answer from every remote of each repository with a loss, including a clone's missing version, which the first fix overlooked. Otherwise the command names the remote, and exits 3 if it was unreachable.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/accept_loss_ignores_unreachable_relay.py`, also with `--operations-only`, and `crates/gannet-cli/tests/regressions/operator/accept_loss_of_clone_version_ignores_unreachable_relay.py`.
+**Test.** `crates/gannet-cli/tests/regressions/custody/accept_loss_ignores_unreachable_relay.py`, also with `--operations-only`, and `crates/gannet-cli/tests/regressions/custody/accept_loss_of_clone_version_ignores_unreachable_relay.py`.

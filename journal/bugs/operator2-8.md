@@ -8,4 +8,4 @@
 
 **Fix.** A bundle makes one due, durably, before it stores an erased root. It cannot skip those blocks, because it has each block once and a kept version may share it. One erasure also runs after the upgrade, in each repository with a purge.
 
-**Tests.** `crates/gannet-cli/tests/regressions/operator/incomplete_bundle_restores_purged_blocks.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/purge/incomplete_bundle_restores_purged_blocks.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It uses `list_missing_volumes`, which came with the fix of [operator-4](operator-4.md): a volume counts only if it is configured, or was online when the store was opened.
 
-**Test.** `operator/removed_volume_stays_offline.py`.
+**Test.** `relay/removed_volume_stays_offline.py`.

@@ -11,4 +11,4 @@ Once Bob was removed, any import printed "Bob loses birds", removed Carol, and e
 
 **Cost.** None. A member that the bug has removed needs `member add` again.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/import_removes_own_grant_of_excluded_link_user.py`
+**Test.** `crates/gannet-cli/tests/regressions/members/import_removes_own_grant_of_excluded_link_user.py`

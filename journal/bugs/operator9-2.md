@@ -11,4 +11,4 @@ start limit left the unit failed, and `url` was empty. The same relay served whe
 
 **Cost.** The unit needs Bash, and has an idle `cat` process. If the URL changes while the disk is full, `url` is outdated until the next start with free space.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/relay_unit_cannot_restart_on_full_disk.py` and `relay_exits_if_stdout_is_full.py`. A restart on a full disk was also checked once under systemd 252.
+**Test.** `crates/gannet-cli/tests/regressions/relay/relay_unit_cannot_restart_on_full_disk.py` and `relay_exits_if_stdout_is_full.py`. A restart on a full disk was also checked once under systemd 252.

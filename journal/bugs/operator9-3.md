@@ -12,4 +12,4 @@ A role change of only a linked device also kept that device, even after `reconci
 
 **Cost.** No format change. An invitation that 0.3.0 granted has no origin, so that case still needs `reconcile`.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/member_role_keeps_removed_person_after_unseen_join.py`; `removal_spares_listed_device_that_was_linked.py` guards the other members.
+**Test.** `crates/gannet-cli/tests/regressions/members/member_role_keeps_removed_person_after_unseen_join.py`; `removal_spares_listed_device_that_was_linked.py` guards the other members.

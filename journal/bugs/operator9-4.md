@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/leave_undoes_link_renewed_after_join_record_reset.py`
+**Test.** `crates/gannet-cli/tests/regressions/members/leave_undoes_link_renewed_after_join_record_reset.py`

@@ -9,4 +9,4 @@
 **Fix.** Each TCP probe of an unlikely route lasts 1.95 s, which covers one repeated SYN. That adds 0.21 MB a day over IPv4 and 0.28 MB over IPv6 while the link is down
 (computed from packet sizes), and stays within 3 MB. A link that returns with a round trip above 1.95 s and no UDP still waits for every 32nd probe.
 
-**Test.** `crates/gannet-cli/tests/regressions/clients/daemon_misses_slower_link_without_udp.py`
+**Test.** `crates/gannet-cli/tests/regressions/network/daemon_misses_slower_link_without_udp.py`

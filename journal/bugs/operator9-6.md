@@ -10,4 +10,4 @@
 
 **Cost.** None. A link that the bug has opened ends at the next sync of that admin.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/reconcile_reopens_used_link_of_removed_device.py`
+**Test.** `crates/gannet-cli/tests/regressions/members/reconcile_reopens_used_link_of_removed_device.py`

@@ -12,4 +12,4 @@
 **Cost.** The relay's user can access in those directories what their permissions allow. The restart at the upgrade deletes an existing private volume one last time, as every stop did.
 The relay then logs that the volume is offline, and `sync` exits with status 3. After `touch DIR/gannet-volume` and a restart, devices send the blocks again.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/relay_unit_loses_volume_in_sandbox.py` applies the two settings with `unshare`. Both volumes and the upgrade were also checked once under systemd 252.
+**Test.** `crates/gannet-cli/tests/regressions/relay/relay_unit_loses_volume_in_sandbox.py` applies the two settings with `unshare`. Both volumes and the upgrade were also checked once under systemd 252.

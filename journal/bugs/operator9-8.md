@@ -11,5 +11,5 @@
 
 **Cost.** The restart migrates homes and the relay's directory, so a backup for a downgrade must precede the upgrade. A daemon that was started by hand must still be restarted by hand.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/package_upgrade_leaves_units_running.py` runs the scripts against a mock `systemctl`.
+**Test.** `crates/gannet-cli/tests/regressions/upgrades/package_upgrade_leaves_units_running.py` runs the scripts against a mock `systemctl`.
 An upgrade from 0.3.0, a removal and a purge were also checked once under systemd 252, with all three units running and a further user unit stopped.

@@ -11,4 +11,4 @@
 
 **Cost.** `gannet@root` can access every user's files, as root's other commands can. The daemons of other users gain no capability.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/root_daemon_unit_replaces_file_of_another_user.py` applies the set with `setpriv`. The effective sets of both kinds of daemon were checked once under systemd 252.
+**Test.** `crates/gannet-cli/tests/regressions/daemon/root_daemon_unit_replaces_file_of_another_user.py` applies the set with `setpriv`. The effective sets of both kinds of daemon were checked once under systemd 252.

@@ -8,4 +8,4 @@
 
 **Fix.** A result that differs from the stored one marks that as outdated before the erasure. Results of 0.3.0 are reviewed once after the upgrade. Cost: one more small write when the result changes.
 
-**Tests.** `crates/gannet-cli/tests/regressions/power/interrupted_purge_is_reported_incomplete_permanently.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/faults/interrupted_purge_is_reported_incomplete_permanently.py`.

@@ -4,4 +4,4 @@
 - **How it showed.** A device on which nobody edited put the database in conflict.
 - **Cause.** In rollback mode SQLite truncates after the commit point. Any error was taken for "nothing has changed", and the longer file equalled no version.
 - **Fix.** After an I/O error the update runs the check of recovery. That check compares up to the header's page count, completes the truncation under SQLite's lock, and keeps the journal if it fails.
-- **Test.** `crates/gannet-cli/tests/regressions/power/failed_truncation_commits_database_update_as_edit.py`, `crates/gannet-cli/tests/regressions/files/crash_before_truncation_makes_database_conflict.py`
+- **Test.** `crates/gannet-cli/tests/regressions/faults/failed_truncation_commits_database_update_as_edit.py`, `crates/gannet-cli/tests/regressions/databases/crash_before_truncation_makes_database_conflict.py`

@@ -8,4 +8,4 @@
 
 **Fix.** A transaction that cannot begin with `SQLITE_READONLY` discards the write connection too, and the idle read connections, which share its descriptor of `-shm`. That one write still fails.
 
-**Tests.** `crates/gannet-cli/tests/regressions/power/failed_open_of_index_log_makes_relay_read_only.py`
+**Tests.** `crates/gannet-cli/tests/regressions/faults/failed_open_of_index_log_makes_relay_read_only.py`

@@ -8,4 +8,4 @@
 
 **Fix.** After such a failure the engine writes the pending invalidations and offers the unacknowledged roots again: at once, and then every 30 s while writes fail.
 
-**Tests.** `crates/gannet-cli/tests/regressions/power/failed_write_of_acknowledgement_stalls_daemon.py`, `crates/gannet-sync/tests/blocks/uploads.rs`
+**Tests.** `crates/gannet-cli/tests/regressions/faults/failed_write_of_acknowledgement_stalls_daemon.py`, `crates/gannet-sync/tests/blocks/uploads.rs`

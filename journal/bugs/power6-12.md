@@ -10,4 +10,4 @@
 
 **Limit.** `organization create` is [limits-13](limits-13.md).
 
-**Tests.** `crates/gannet-cli/tests/regressions/power/failed_init_leaves_unusable_directory.py`, `crates/gannet-cli/tests/regressions/power/interrupted_init_registers_two_repositories.py`
+**Tests.** `crates/gannet-cli/tests/regressions/faults/failed_init_leaves_unusable_directory.py`, `crates/gannet-cli/tests/regressions/faults/interrupted_init_registers_two_repositories.py`

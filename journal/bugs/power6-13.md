@@ -12,4 +12,4 @@
 
 **Still open** (`--edit`). A copy that is edited again between the kill and the next command stays an ordinary file with all its edits, and the conflict is over. Reopening it caused faults8-5.
 
-**Tests.** `crates/gannet-cli/tests/regressions/power/interrupted_merge_of_edited_copy_ends_conflict.py`
+**Tests.** `crates/gannet-cli/tests/regressions/faults/interrupted_merge_of_edited_copy_ends_conflict.py`

@@ -12,4 +12,4 @@ A kill between that commit and its fsync left the withdrawal visible but not dur
 
 **Limit.** Power loss before any later command restores the verdict from before the killed sync, which had reported nothing.
 
-**Tests.** `crates/gannet-cli/tests/regressions/power/power_loss_returns_withdrawn_held_status.py`, also with `--killed`
+**Tests.** `crates/gannet-cli/tests/regressions/faults/power_loss_returns_withdrawn_held_status.py`, also with `--killed`

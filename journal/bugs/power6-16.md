@@ -4,4 +4,4 @@
 - **How it showed.** A later stale save by rename dropped the update with no notice.
 - **Cause.** Recovery deleted the staged link, and errors of `link` and `utimensat` were ignored.
 - **Fix.** Recovery installs the staged link. A full disk during the link leaves the file as it is until the next checkout. After any other error, the link and the times are tried once more, since some file systems refuse them at every attempt. Recovery also marks a database whose update in place had committed, if its access time shows no read after that write. Not covered: an update that is only in the write-ahead log, where the access time cannot tell SQLite's reads from an application's.
-- **Test.** `crates/gannet-cli/tests/regressions/power/interrupted_update_loses_unread_link.py`, and `interrupted_database_update_loses_unread_mark.py` beside it
+- **Test.** `crates/gannet-cli/tests/regressions/faults/interrupted_update_loses_unread_link.py`, and `interrupted_database_update_loses_unread_mark.py` beside it

@@ -8,4 +8,4 @@
 
 **Fix** `evict` keeps such a file, as it keeps a `.gannetignore`, and no task writes or removes one.
 
-**Test** `crates/gannet-cli/tests/regressions/access/evict_deletes_local_ignore_rules.py`
+**Test** `crates/gannet-cli/tests/regressions/custody/evict_deletes_local_ignore_rules.py`

@@ -4,4 +4,4 @@
 - **Cause.** The first commit precedes the checkout of the ignore files.
 - **Fix.** An adoption writes the rules that the copy lacks to `.gannetignore.local`, like any received rules that are not checked out yet.
 - **Limit.** An ignore file above 4 KiB has no content at that time.
-- **Test.** `crates/gannet-cli/tests/regressions/access/adopted_copy_sends_ignored_files.py`
+- **Test.** `crates/gannet-cli/tests/regressions/members/adopted_copy_sends_ignored_files.py`

@@ -14,4 +14,4 @@ A first fix also passed the versions on whenever the source's ignore file had a 
 
 **Final fix.** [Received rules live in the directory](../local-ignore-rules.md), so a copy or a move carries them, and no other directory gets them.
 
-**Test** `crates/gannet-cli/tests/regressions/merge/received_ignore_rules_do_not_follow_directory.py`
+**Test** `crates/gannet-cli/tests/regressions/ignore/received_ignore_rules_do_not_follow_directory.py`

@@ -10,4 +10,4 @@
 
 **Still open,** and not attempted: a link across two SQLite pages (the default case), split XML elements after 16 MiB (`--large-xml`), and a Zstandard window above 128 MiB. The first needs a reader of overflow chains, the second a streaming removal of markup. The manual names all three.
 
-**Test** `crates/gannet-cli/tests/regressions/access/invitation_in_searched_format_is_synced.py`
+**Test** `crates/gannet-cli/tests/regressions/members/invitation_in_searched_format_is_synced.py`

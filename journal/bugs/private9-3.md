@@ -8,4 +8,4 @@
 
 **Fix** The error and the manual name `VACUUM`. The database stays refused until then, since a member could recover the link.
 
-**Test** `crates/gannet-cli/tests/regressions/access/database_is_refused_after_link_is_deleted.py`, which follows the advice
+**Test** `crates/gannet-cli/tests/regressions/members/database_is_refused_after_link_is_deleted.py`, which follows the advice

@@ -10,4 +10,4 @@
 
 **Cost** Each `status` still hashes a refused file, and each commit reads it. A changed or renamed archive is decompressed once, in full.
 
-**Test** `crates/gannet-cli/tests/regressions/access/refused_archive_is_decompressed_by_each_status.py`, and `access/refusal_outlasts_its_secret.py` for the end of a stored refusal
+**Test** `crates/gannet-cli/tests/regressions/members/refused_archive_is_decompressed_by_each_status.py`, and `members/refusal_outlasts_its_secret.py` for the end of a stored refusal

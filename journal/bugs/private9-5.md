@@ -10,4 +10,4 @@ The fix of [private9-1](private9-1.md) parses only the ignore files above and be
 
 **Fix.** [Received rules live in the directory](../local-ignore-rules.md), so a copy or a move carries them, and no other directory gets them.
 
-**Test** `crates/gannet-cli/tests/regressions/merge/received_ignore_rules_apply_to_unrelated_directory.py`
+**Test** `crates/gannet-cli/tests/regressions/ignore/received_ignore_rules_apply_to_unrelated_directory.py`

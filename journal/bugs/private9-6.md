@@ -10,4 +10,4 @@
 
 **Cost** Each `status` copies a refused database that is open.
 
-**Test** `crates/gannet-cli/tests/regressions/access/status_is_pending_for_link_in_write_ahead_log.py`
+**Test** `crates/gannet-cli/tests/regressions/members/status_is_pending_for_link_in_write_ahead_log.py`

@@ -10,4 +10,4 @@
 
 **Cost** While a version is stored, a commit and `status` also read the ignore files above each moved or deleted file.
 
-**Test** `crates/gannet-cli/tests/regressions/merge/retained_ignore_rules_miss_ignored_directory.py`, and for the opposite case `merge/tracked_files_move_with_retained_ignore_rules.py`
+**Test** `crates/gannet-cli/tests/regressions/ignore/retained_ignore_rules_miss_ignored_directory.py`, and for the opposite case `ignore/tracked_files_move_with_retained_ignore_rules.py`

@@ -10,4 +10,4 @@
 
 **Cost** Such archives are no longer searched in parallel, also across the repositories of a daemon. One archive still takes a dictionary for each level of nesting.
 
-**Test** `crates/gannet-cli/tests/regressions/access/memory_grows_with_number_of_xz_files.py`
+**Test** `crates/gannet-cli/tests/regressions/members/memory_grows_with_number_of_xz_files.py`

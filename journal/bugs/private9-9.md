@@ -10,4 +10,4 @@
 
 **Cost** A truncated or wrapped link is missed after 250,000 other distinct link-like texts in the same file. A whole link is missed only after as many whole links that have all ended.
 
-**Test** `crates/gannet-cli/tests/regressions/access/each_link_like_line_costs_a_key_derivation.py`, which compares two CPU times
+**Test** `crates/gannet-cli/tests/regressions/members/each_link_like_line_costs_a_key_derivation.py`, which compares two CPU times

@@ -8,4 +8,4 @@
 
 **Fix.** Such a copy is not lost either if the file at its source path is lost, is not purged, and was recorded with the same digest. It has no cost.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/returning_writer_commits_own_conflict_copy.py`.
+**Test.** `crates/gannet-cli/tests/regressions/members/returning_writer_commits_own_conflict_copy.py`.

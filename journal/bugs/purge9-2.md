@@ -8,4 +8,4 @@
 
 **Not fixed.** No attempt was made. A fix would change the ancestry of replacements, on which every merge after a purge depends, and there was no time to test that.
 
-**Test.** Expected to fail: `crates/gannet-cli/tests/regressions/access/two_edits_beside_purge_conflict_with_own_copy.py`.
+**Test.** Expected to fail: `crates/gannet-cli/tests/regressions/purge/two_edits_beside_purge_conflict_with_own_copy.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The daemon sends no report while all repositories are paused, or all that have that remote. The exchange has a pull limit of 0, so it receives no operations; relays of 0.2.0 and 0.3.0 accept that. A repository that was left has no pause of its own, since nothing could resume it. Cost: the report waits for up to an hour after the pause ends.
 
-**Test.** `crates/gannet-cli/tests/regressions/known/report_of_offline_leave_ignores_pause.py`, and `known/report_of_offline_leave_receives_no_operations.py`.
+**Test.** `crates/gannet-cli/tests/regressions/custody/report_of_offline_leave_ignores_pause.py`, and `custody/report_of_offline_leave_receives_no_operations.py`.

@@ -10,4 +10,4 @@
 
 **Lead.** `extend_links` also has the whole timeout, before the sync, while a linked device lacks a repository. That is [leave10-3](leave10-3.md).
 
-**Test.** `crates/gannet-cli/tests/regressions/known/report_of_offline_leave_exceeds_sync_timeout.py`, and `known/refused_report_of_offline_leave_is_retried_forever.py`, also with `--blocked`.
+**Test.** `crates/gannet-cli/tests/regressions/custody/report_of_offline_leave_exceeds_sync_timeout.py`, and `custody/refused_report_of_offline_leave_is_retried_forever.py`, also with `--blocked`.

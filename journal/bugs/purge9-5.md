@@ -8,4 +8,4 @@
 
 **Fix.** A review records the epochs whose keys are missing. While it has blockers, the arrival of one of those keys makes another review due. Cost: a device that has blockers at the upgrade reads all versions once, which removes the outdated ones.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/incomplete_purge_stays_after_key_and_second_purge.py`, also with `--copy`.
+**Test.** `crates/gannet-cli/tests/regressions/purge/incomplete_purge_stays_after_key_and_second_purge.py`, also with `--copy`.

@@ -8,4 +8,4 @@
 
 **Fix** None yet.
 
-**Test** `crates/gannet-cli/tests/regressions/known/lost_commit_of_merged_file_splits_conflict.py`
+**Test** `crates/gannet-cli/tests/regressions/merge/lost_commit_of_merged_file_splits_conflict.py`

@@ -8,4 +8,4 @@
 
 **Fix.** No deletion supersedes an unread update whose bytes have no other name, so the new file need not be paired. See [Unread updates](../unread-updates.md).
 
-**Test** `crates/gannet-cli/tests/regressions/known/stale_save_after_uncommitted_rename_drops_update.py`
+**Test** `crates/gannet-cli/tests/regressions/saves/stale_save_after_uncommitted_rename_drops_update.py`

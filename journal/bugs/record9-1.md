@@ -8,4 +8,4 @@
 
 **Fix.** The hint is "correct or unset the variable". `InvalidPin` and `HttpsDisabled` fell into the same arm, and now have fitting hints too.
 
-**Test.** `known/malformed_proxy_variable_advises_upgrade.py`
+**Test.** `network/malformed_proxy_variable_advises_upgrade.py`

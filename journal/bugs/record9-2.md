@@ -8,4 +8,4 @@
 
 **Fix.** The [changes of the update](../update-changes.md) are recorded in the working directory when it is installed, and show that the save has a received row. A correction of the only received row is still taken for a stale save while the content is missing.
 
-**Test.** `known/correction_after_home_restore_doubles_rows.py`
+**Test.** `saves/correction_after_home_restore_doubles_rows.py`

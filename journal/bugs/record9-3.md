@@ -10,4 +10,4 @@
 
 **Cost.** The save's prefix is read again for each such base. Text above 128 MiB is still compared by prefix after a purge.
 
-**Test.** `known/correction_after_purge_gives_conflict.py`, whose `--stale` variant is the opposite case
+**Test.** `purge/correction_after_purge_gives_conflict.py`, whose `--stale` variant is the opposite case

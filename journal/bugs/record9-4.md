@@ -12,4 +12,4 @@
 
 **Limit.** After a restore, the first sync brings the operation and the second fetches the blocks. If the relay loses its data before that, the copy still waits for another holder, and `status` reports it. Committing the copy again was not tried.
 
-**Test.** `known/restored_compacted_device_cannot_send_conflict_copy.py`
+**Test.** `custody/restored_compacted_device_cannot_send_conflict_copy.py`

@@ -8,6 +8,6 @@
 
 **Fix.** An entry that only a former admin has written does not lower or remove an admin whom that author could not revoke. The import names that admin, and a current admin's repetition of the change applies it. While the author is an admin, a senior's import completes its removal as before.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/junior_admin_removes_senior_through_directory.py`.
+**Test.** `crates/gannet-cli/tests/regressions/members/junior_admin_removes_senior_through_directory.py`.
 
 **Two histories.** (1) Bob has left, and Ann records that with `organization remove`, which fails for her rank. She leaves later. (2) Bob should stay, and Ann runs the same command before she is removed. Both give the same entry, within the cutoff of her removal. In (1) Bob now stays until somebody acts on the warning. That follows the rule that a removal is final once a member who may make it has done so.

@@ -8,6 +8,6 @@
 
 **Not fixed.** An offline device may still have the content, so deleting the file unasked would let a stolen admin destroy it. `--widen-cutoff` or another `purge` ends the wait.
 
-**Test.** Expected to fail: `crates/gannet-cli/tests/regressions/access/cancelled_purge_waits_for_erased_content.py`.
+**Test.** Expected to fail: `crates/gannet-cli/tests/regressions/purge/cancelled_purge_waits_for_erased_content.py`.
 
 **Two histories.** (1) Every device has erased the content. (2) A stolen admin purged it, and one offline device still has it. All reachable replicas have the same bytes in both. Ending the wait takes a deletion, which in (2) completes the theft.

@@ -8,4 +8,4 @@
 
 **Fix.** Another delimiter that fits as many records wins, if the records start at the same offsets. Where 0.3.0 would give other records, only `resolve --merge` merges them.
 
-**Tests.** `crates/gannet-cli/tests/regressions/reports/semicolon_csv_is_parsed_with_commas.py`, `crates/gannet-merge/tests/merge/ambiguities.rs`.
+**Tests.** `crates/gannet-cli/tests/regressions/merge/semicolon_csv_is_parsed_with_commas.py`, `crates/gannet-merge/tests/merge/ambiguities.rs`.

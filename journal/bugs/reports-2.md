@@ -8,4 +8,4 @@
 
 **Fix.** A version that deletes one of several equal records marks the others as retained. A concurrent deletion of one of those needs a choice.
 
-**Tests.** `crates/gannet-cli/tests/regressions/reports/csv_concurrent_deduplication_deletes_record.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/merge/csv_concurrent_deduplication_deletes_record.py`.

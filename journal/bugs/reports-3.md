@@ -8,4 +8,4 @@
 
 **Fix.** A choice is needed if two heads contribute to a column with different decimal marks. So it is if a version multiplied most of a column by one factor, or changed its notation, in CSV files and databases. Asking at every bulk update was rejected, since a recount must merge with an append. Other conversions, and those of a few rows, equal corrections and stay undetected.
 
-**Tests.** `crates/gannet-cli/tests/regressions/reports/csv_merge_mixes_decimal_marks.py`, `crates/gannet-merge/tests/merge/ambiguities.rs`.
+**Tests.** `crates/gannet-cli/tests/regressions/merge/csv_merge_mixes_decimal_marks.py`, `crates/gannet-merge/tests/merge/ambiguities.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A choice is needed if a version adds a column with an existing name, unless it has old records and all are unchanged.
 
-**Tests.** `crates/gannet-cli/tests/regressions/reports/csv_repeated_column_names_shift_values.py`, `crates/gannet-merge/tests/merge/ambiguities.rs`.
+**Tests.** `crates/gannet-cli/tests/regressions/merge/csv_repeated_column_names_shift_values.py`, `crates/gannet-merge/tests/merge/ambiguities.rs`.

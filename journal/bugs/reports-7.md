@@ -8,4 +8,4 @@
 
 **Fix.** It also accepts 8 or more digits of a device key.
 
-**Tests.** `crates/gannet-cli/tests/regressions/reports/prefer_ignores_listed_member_id.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/members/prefer_ignores_listed_member_id.py`.

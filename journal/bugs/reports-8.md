@@ -8,4 +8,4 @@
 
 **Fix.** The purge records the view as one whole version, and releases its members. It fails while an input of the merge is absent. Repeat a purge that 0.3.0 made of a merged file.
 
-**Tests.** `crates/gannet-cli/tests/regressions/reports/purge_keep_current_retains_deleted_row.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/purge/purge_keep_current_retains_deleted_row.py`.

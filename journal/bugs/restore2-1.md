@@ -8,4 +8,4 @@
 
 **Fix.** It commits the edits of the set's live parts, and then writes those parts again in the restoring operation. So it needs their content on the device.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/restored_main_part_splits_shapefile.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/restore/restored_main_part_splits_shapefile.py`.

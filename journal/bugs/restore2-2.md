@@ -8,4 +8,4 @@
 
 **Fix.** It is also computed against the newest base since which the save lacks a record. The row is still replaced, as in [saves-1](saves-1.md).
 
-**Test.** `merge/stale_save_after_two_updates_drops_row_silently.py`.
+**Test.** `saves/stale_save_after_two_updates_drops_row_silently.py`.

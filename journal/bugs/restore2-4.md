@@ -8,4 +8,4 @@
 
 **Fix.** Versions whose ancestor is released are a conflict, in a purge and in an earlier tree.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/conflict_with_purged_ancestor_blocks_purge.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/purge/conflict_with_purged_ancestor_blocks_purge.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The restore follows the renames, with one more pass over the history for each step if the repository has a purge. A file whose chain ends in a purge stays deleted.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/restore_returns_purged_file_under_former_name.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/purge/restore_returns_purged_file_under_former_name.py`.

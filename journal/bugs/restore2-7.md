@@ -8,4 +8,4 @@
 
 **Fix.** The lowest deletion of the part's last version decides.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/restore_after_deletion_conflict_revives_index.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/restore/restore_after_deletion_conflict_revives_index.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It counts only for inline content, in an admin's operation that only deletes. A commit stores that message with a trailing space. An admin's `commit -m Purge` of small files on release 0.3.0 still equals a purge, and a restore that names each file undoes it.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/commit_message_purge_blocks_restore.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/purge/commit_message_purge_blocks_restore.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** `restore` and `diff` skip a path whose live versions are unchanged. A first attempt named the earlier tree as this device does, but an earlier tree must be the same on every device, as the library's `order` tests check.
 
-**Tests.** `crates/gannet-cli/tests/regressions/merge/restore_at_latest_operation_swaps_conflict.py`.
+**Tests.** `crates/gannet-cli/tests/regressions/restore/restore_at_latest_operation_swaps_conflict.py`.

@@ -15,4 +15,4 @@ A plain correction must need no command, so the second history loses the row unl
 
 A deletion now leaves an [unread update](../unread-updates.md) alone, so only a read one is affected. There, a user who deletes the file and starts a new one from its earlier version makes the same calls and bytes, and must not get the rows back.
 
-**Test.** Expected to fail: `leads/similar_row_in_stale_save_replaces_received_row.py`, `leads/stale_save_after_committed_deletion_drops_update.py` except `--deleted-by-colleague` and `--renamed`, and `files/stale_save_of_dbase_table_drops_row.py --recreated-set`.
+**Test.** Expected to fail: `saves/similar_row_in_stale_save_replaces_received_row.py`, `saves/stale_save_after_committed_deletion_drops_update.py` except `--deleted-by-colleague` and `--renamed`, and `saves/stale_save_of_dbase_table_drops_row.py --recreated-set`.

@@ -11,4 +11,4 @@
 
 Taking it for a correction would drop a colleague's row in the second history, which is the worse outcome.
 
-**Test.** `leads/larger_correction_duplicates_received_row.py`, an expected failure.
+**Test.** `saves/larger_correction_duplicates_received_row.py`, an expected failure.

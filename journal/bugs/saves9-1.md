@@ -10,4 +10,4 @@
 
 **Fix.** No checkout pairs files by their rows. The save is compared with the removed file that it starts with. See [Unread updates](../unread-updates.md).
 
-**Test** `crates/gannet-cli/tests/regressions/files/stale_save_after_rename_of_similar_tables_drops_update.py`
+**Test** `crates/gannet-cli/tests/regressions/saves/stale_save_after_rename_of_similar_tables_drops_update.py`

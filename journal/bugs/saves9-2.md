@@ -8,4 +8,4 @@
 
 **Fix** A present file counts only if the path's last deletion is this device's last change of it, is no purge, and is concurrent with another device's edit. Otherwise the deleted version takes `restore --at`, as before [limits-8](limits-8.md).
 
-**Test** `crates/gannet-cli/tests/regressions/files/restore_of_present_file_revives_earlier_file.py`
+**Test** `crates/gannet-cli/tests/regressions/restore/restore_of_present_file_revives_earlier_file.py`

@@ -8,4 +8,4 @@
 
 **Open.** Treating such a save as an edit with a notice dropped a colleague's row in [saves12-1](saves12-1.md), which has the same bytes. It is a conflict, as on 0.4.0.
 
-**Test** `crates/gannet-cli/tests/regressions/files/correcting_new_form_makes_conflict.py`
+**Test** `crates/gannet-cli/tests/regressions/saves/correcting_new_form_makes_conflict.py`

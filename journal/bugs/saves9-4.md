@@ -10,4 +10,4 @@
 
 **Fix.** No checkout pairs files by their rows, and a removed file that cannot be compared gives no notice. See [Unread updates](../unread-updates.md).
 
-**Test** `crates/gannet-cli/tests/regressions/files/edit_of_clean_copy_after_purge_gets_notice.py`
+**Test** `crates/gannet-cli/tests/regressions/purge/edit_of_clean_copy_after_purge_gets_notice.py`

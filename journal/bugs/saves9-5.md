@@ -8,4 +8,4 @@
 
 **Fix** A path counts as a part of a set only if the set's main part has a record. The commit also stored the notice of a save only for the main part of a set, so that such a file never got one. It now gets its own unless the commit writes that main part. `find_hidden_deletions` is unchanged, so the deleted version of such a file still takes `restore --at` once a concurrent edit has its name.
 
-**Test** `crates/gannet-cli/tests/regressions/known/save_over_update_of_open_dat_file_has_no_notice.py`
+**Test** `crates/gannet-cli/tests/regressions/saves/save_over_update_of_open_dat_file_has_no_notice.py`

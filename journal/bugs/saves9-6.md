@@ -8,4 +8,4 @@
 
 **Fix** One transaction replaces the earlier notice and stores the counted paths.
 
-**Test** `crates/gannet-cli/tests/regressions/power/killed_checkout_loses_earlier_notice_of_deletions.py`
+**Test** `crates/gannet-cli/tests/regressions/faults/killed_checkout_loses_earlier_notice_of_deletions.py`

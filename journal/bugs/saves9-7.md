@@ -12,4 +12,4 @@
 
 **Still open** The two are not paired if the update waits for its content until a later checkout.
 
-**Test** `crates/gannet-cli/tests/regressions/files/stale_save_after_edited_rename_over_file_drops_update.py`
+**Test** `crates/gannet-cli/tests/regressions/saves/stale_save_after_edited_rename_over_file_drops_update.py`

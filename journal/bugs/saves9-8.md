@@ -8,4 +8,4 @@
 
 **Fix** `NameFilter` compares stems and extensions in lower case.
 
-**Test** `crates/gannet-cli/tests/regressions/files/stale_save_after_rename_of_upper_case_extension_drops_update.py`
+**Test** `crates/gannet-cli/tests/regressions/saves/stale_save_after_rename_of_upper_case_extension_drops_update.py`

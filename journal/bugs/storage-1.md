@@ -11,4 +11,4 @@
 That reconnect once fell into the window of `daemon_with_unpushed_work_spends_under_3_mb_a_day_on_an_unreachable_relay`, 6 s after the start. The daemon now logs a late list and its arrival,
 and the process tests wait for that, as they did while the start itself waited.
 
-**Tests.** `crates/gannet-cli/tests/regressions/power/blocked_interface_list_stops_daemon.py`
+**Tests.** `crates/gannet-cli/tests/regressions/faults/blocked_interface_list_stops_daemon.py`

@@ -8,4 +8,4 @@
 
 **Fix.** After an I/O error of the stores or a full disk, it still writes the bundle and then exits with 1. Other skipped paths remain warnings.
 
-**Tests.** `crates/gannet-cli/tests/regressions/power/bundle_create_succeeds_after_failed_commit.py`
+**Tests.** `crates/gannet-cli/tests/regressions/faults/bundle_create_succeeds_after_failed_commit.py`

@@ -14,4 +14,4 @@ The history log had the same mistake.
 
 **Review.** An independent tester compared the VFS with SQLite's source, and found no defect in size, alignment, lifetime, closing or journal handling. About 550 single injected read errors caused no false report. On Windows the retry never runs, since `winRead` reports no corruption.
 
-**Tests.** `crates/gannet-cli/tests/regressions/power/read_error_of_index_is_reported_as_damage.py`, also with `--log`
+**Tests.** `crates/gannet-cli/tests/regressions/faults/read_error_of_index_is_reported_as_damage.py`, also with `--log`

@@ -10,4 +10,4 @@
 
 **Cost** Two more substring searches. A file above 256 KiB in UTF-32BE, or in UTF-16 or UTF-32LE without a byte order mark, still counts as binary and is not searched.
 
-**Test** `crates/gannet-cli/tests/regressions/access/invitation_in_utf32_file_is_synced.py`, and `secrets_are_found_in_utf32_of_either_byte_order`
+**Test** `crates/gannet-cli/tests/regressions/members/invitation_in_utf32_file_is_synced.py`, and `secrets_are_found_in_utf32_of_either_byte_order`

@@ -10,4 +10,4 @@
 
 **Cost** Each thread can hold 4 MiB of content and its dictionary outside the lock. A stream with 4 MiB of content or more still waits for a larger one, and so does the rest of its commit.
 
-**Test** `crates/gannet-cli/tests/regressions/access/xz_file_delays_commits_in_other_repository.py`, and `only_stream_of_max_unlocked_bytes_takes_dictionary_lock`
+**Test** `crates/gannet-cli/tests/regressions/members/xz_file_delays_commits_in_other_repository.py`, and `only_stream_of_max_unlocked_bytes_takes_dictionary_lock`

@@ -8,4 +8,4 @@
 
 **Fix** Not attempted: it was found too late for a fix and its independent test. The fix of [record9-5](record9-5.md), which causes it, stays, because a version that can never be sent is worse than this report or a conflict.
 
-**Test** `crates/gannet-cli/tests/regressions/power/verify_reports_held_version_after_sync_with_peer.py`
+**Test** `crates/gannet-cli/tests/regressions/faults/verify_reports_held_version_after_sync_with_peer.py`

@@ -10,4 +10,4 @@
 
 **Cost** None. A link has no fixed length: if a letter or digit follows it, it is refused only on a device that knows the invitation to be open.
 
-**Test** `crates/gannet-cli/tests/regressions/access/secret_key_in_database_row_is_synced.py`, and `key_is_found_before_any_byte_only_if_whole_and_valid`
+**Test** `crates/gannet-cli/tests/regressions/members/secret_key_in_database_row_is_synced.py`, and `key_is_found_before_any_byte_only_if_whole_and_valid`

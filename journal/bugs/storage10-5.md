@@ -8,4 +8,4 @@
 
 **Fix** In a home that has written with 0.3.0 or earlier, `check_own_versions` also records a compacted version whose working file has its digest and does not give its blocks. [storage9-8](storage9-8.md) runs that check once.
 
-**Test** `inputs/leave_abandons_invalid_version_that_0_3_0_compacted.py`
+**Test** `upgrades/leave_abandons_invalid_version_that_0_3_0_compacted.py`

@@ -8,4 +8,4 @@
 
 **Fix** Not attempted: it was found too late for a fix and its independent test. The fix of [record9-5](record9-5.md), which causes it, stays, because a version that can never be sent is worse than a conflict.
 
-**Test** `crates/gannet-cli/tests/regressions/power/refill_after_home_restore_conflicts_with_only_edit.py`
+**Test** `crates/gannet-cli/tests/regressions/faults/refill_after_home_restore_conflicts_with_only_edit.py`

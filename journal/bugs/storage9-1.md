@@ -13,4 +13,4 @@
 
 **Limits** A database that an earlier release has compacted is not checked, nor is a working file whose version is superseded. `leave` does not check a compacted version, but it deletes no working file.
 
-**Test** `crates/gannet-cli/tests/regressions/inputs/evict_deletes_only_copy_of_invalid_version.py` and `leave_abandons_invalid_version.py` beside it
+**Test** `crates/gannet-cli/tests/regressions/custody/evict_deletes_only_copy_of_invalid_version.py` and `leave_abandons_invalid_version.py` beside it

@@ -12,4 +12,4 @@
 
 **Limit** [storage10-5](storage10-5.md) covers a version that an earlier release has compacted.
 
-**Test** `crates/gannet-cli/tests/regressions/inputs/verify_passes_compacted_invalid_version.py`
+**Test** `crates/gannet-cli/tests/regressions/custody/verify_passes_compacted_invalid_version.py`

@@ -8,4 +8,4 @@
 
 **Fix** `gannet verify` requests a sync from the daemon if an invalid version remains. That sync commits the whole directory.
 
-**Test** `crates/gannet-cli/tests/regressions/inputs/daemon_does_not_store_invalid_version_again.py`
+**Test** `crates/gannet-cli/tests/regressions/custody/daemon_does_not_store_invalid_version_again.py`

@@ -12,4 +12,4 @@
 
 **Limit** A writer that `/proc` does not show still counts as an SQLite connection, such as another user's process for a daemon that is not root's. Deferring for it would never commit a database that such a process keeps open.
 
-**Test** `crates/gannet-cli/tests/regressions/operator/root_daemon_unit_commits_half_copied_database.py`
+**Test** `crates/gannet-cli/tests/regressions/databases/root_daemon_unit_commits_half_copied_database.py`

@@ -8,4 +8,4 @@
 
 **Fix** None was attempted. The only block has no neighbor that shows its shift, so each offset would need one compression and hash of the block. The tester's second case, a file with zeros, is [storage9-7](storage9-7.md).
 
-**Test** `crates/gannet-cli/tests/regressions/inputs/edit_of_damaged_version_loses_it.py`
+**Test** `crates/gannet-cli/tests/regressions/custody/edit_of_damaged_version_loses_it.py`

@@ -8,4 +8,4 @@
 
 **Fix** postinst asks `policy-rc.d` about `gannet.service` before that loop. For status 101 it prints the command that each user must run.
 
-**Test** `crates/gannet-cli/tests/regressions/operator/package_upgrade_ignores_restart_policy.py`
+**Test** `crates/gannet-cli/tests/regressions/upgrades/package_upgrade_ignores_restart_policy.py`

@@ -8,4 +8,4 @@
 
 **Fix** It always tries shift 0 and the difference of the file sizes. The block's id verifies the result.
 
-**Test** `crates/gannet-cli/tests/regressions/inputs/edit_of_damaged_version_with_zeros_loses_it.py`
+**Test** `crates/gannet-cli/tests/regressions/custody/edit_of_damaged_version_with_zeros_loses_it.py`

@@ -8,4 +8,4 @@
 
 **Fix** The first sync of a home that has written with 0.3.0 or earlier runs `check_own_versions` once for each working directory, and commits such a file again. The list of written logs tells those homes from later ones, also after 0.4.0 has opened them. It costs one read of the current versions that the device wrote.
 
-**Test** `crates/gannet-cli/tests/regressions/inputs/corrupt_version_of_0_3_0_is_safe_before_verify.py`
+**Test** `crates/gannet-cli/tests/regressions/upgrades/corrupt_version_of_0_3_0_is_safe_before_verify.py`

@@ -8,4 +8,4 @@
 
 **Fix.** The relay deletes the stale file first, keeps the listener, and retries the write every second.
 
-**Test.** `operator/relay_commands_work_after_start_on_full_disk.py`.
+**Test.** `relay/relay_commands_work_after_start_on_full_disk.py`.

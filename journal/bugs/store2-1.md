@@ -8,4 +8,4 @@
 
 **Fix.** A pack whose length differs from the index, or that has damaged dropped records, is scanned before any of it is freed. A record at another offset than the index says has the whole pack indexed again, which also covers an index that is older than the pack. A duplicate is freed only after the indexed copy was read. Cost: one read of the pack per such event. Erased blocks of the old generation are indexed too, and erased again only if their manifests are held.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/restored_volume_is_deleted_by_compaction.py`, `crates/gannet-store/tests/erasure.rs`
+**Test.** `crates/gannet-cli/tests/regressions/custody/restored_volume_is_deleted_by_compaction.py`, `crates/gannet-store/tests/erasure.rs`

@@ -8,4 +8,4 @@
 
 **Fix.** That deletion registers the roots first, and measures each root before it deletes any of its blocks.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/restart_during_refill_deletes_volume_content.py`
+**Test.** `crates/gannet-cli/tests/regressions/relay/restart_during_refill_deletes_volume_content.py`

@@ -8,4 +8,4 @@
 
 **Fix.** A relay truncates an emptied pack and keeps the file, which replaces the backup's copy. `rsync --delete` was rejected, since it empties the backup of an unmounted volume. Cost: one empty file per deleted pack. Backups still have the packs that an earlier release deleted.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/restored_stale_packs_keep_purged_blocks.py`
+**Test.** `crates/gannet-cli/tests/regressions/purge/restored_stale_packs_keep_purged_blocks.py`

@@ -8,4 +8,4 @@
 
 **Fix.** That answer is not pending, unless the mirror's URL names the repository. The metric is at least 1 until an exchange has succeeded, since a blocked key gets the same answer.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/move_never_ends_with_dropped_repository.py`
+**Test.** `crates/gannet-cli/tests/regressions/relay/move_never_ends_with_dropped_repository.py`

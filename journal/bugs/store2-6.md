@@ -8,4 +8,4 @@
 
 **Fix.** The relay then opens version 3 as it is, with the new tables in memory, and migrates at its next start. Cost: that stop forgets the records that failed a read during the run, as 0.3.0 did.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/upgraded_relay_cannot_start_on_full_disk.py`
+**Test.** `crates/gannet-cli/tests/regressions/upgrades/upgraded_relay_cannot_start_on_full_disk.py`

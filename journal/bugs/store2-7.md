@@ -8,4 +8,4 @@
 
 **Fix.** A configured path wins over the default one, also if it is mounted later.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/moved_default_volume_takes_over_after_restore.py`, `crates/gannet-store/tests/registration.rs`
+**Test.** `crates/gannet-cli/tests/regressions/relay/moved_default_volume_takes_over_after_restore.py`, `crates/gannet-store/tests/registration.rs`

@@ -8,4 +8,4 @@
 
 **Fix.** Only the intact records are written again. That read had also stopped the scan at a media error, which it otherwise skipped, so that compaction could free the skipped blocks. Each unreadable range now becomes dropped records, and is scanned again once it is readable.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/index_rebuild_reallocates_freed_space.py`, and `--unindexed` of `core/transient_read_error_lets_purge_erase_saved_versions.py`
+**Test.** `crates/gannet-cli/tests/regressions/custody/index_rebuild_reallocates_freed_space.py`, and `--unindexed` of `purge/transient_read_error_lets_purge_erase_saved_versions.py`

@@ -8,4 +8,4 @@
 
 **Fix.** A scan consumes a block only if its hash matches, and otherwise searches its bytes for frames. Existing packs are read correctly, and `--repair` indexes blocks that an earlier rebuild skipped, unless a compaction has freed them. No format change.
 
-**Test.** `operator/torn_record_loses_unpushed_versions_at_rebuild.py`, `operator/torn_record_hides_later_blocks_from_rebuild.py`, and `index_rebuild_finds_the_blocks_after_a_torn_record` in `gannet-store/tests/blocks.rs`.
+**Test.** `custody/torn_record_loses_unpushed_versions_at_rebuild.py`, `custody/torn_record_hides_later_blocks_from_rebuild.py`, and `index_rebuild_finds_the_blocks_after_a_torn_record` in `gannet-store/tests/blocks.rs`.

@@ -12,4 +12,4 @@
 
 **Limit.** Holes that 0.3.0 punched did not change the length, so a backup from before such an erasure needs `--repair`.
 
-**Test.** `operator/older_volume_keeps_purged_blocks.py`, and `pack_from_before_an_erasure_is_erased_again` in `gannet-store/tests/erasure.rs`.
+**Test.** `purge/older_volume_keeps_purged_blocks.py`, and `pack_from_before_an_erasure_is_erased_again` in `gannet-store/tests/erasure.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** `status` omits the same versions. A current one still shows as `cannot_supply`. The list of this home's logs is read without the writer's lock, so `status` does not wait for a commit.
 
-**Test.** `operator/status_reports_clone_version_as_disk_damage.py`.
+**Test.** `custody/status_reports_clone_version_as_disk_damage.py`.

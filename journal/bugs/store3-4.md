@@ -10,4 +10,4 @@
 
 **Cost.** If a clone wrote such an ancestor under 0.3.0 and never uploaded it, `verify` reports a loss until it does. The two histories leave the same bytes in this home.
 
-**Test.** `operator/verify_misses_loss_in_earlier_log_of_0_3_0.py`.
+**Test.** `upgrades/verify_misses_loss_in_earlier_log_of_0_3_0.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** The block index has format version 6. Copies that 0.3.0 dropped are recorded by the next `--repair`.
 
-**Test.** `operator/damaged_copy_outlasts_purge.py`, and `torn_copy_in_another_pack_is_erased_with_its_block` in `gannet-store/tests/erasure.rs`.
+**Test.** `purge/damaged_copy_outlasts_purge.py`, and `torn_copy_in_another_pack_is_erased_with_its_block` in `gannet-store/tests/erasure.rs`.

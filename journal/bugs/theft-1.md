@@ -9,4 +9,4 @@ Saving those bytes at the new path does not help: that device's sync then exits 
 
 **Fix.** Once the author of such a current version can no longer write, and no relay is known to hold it, a writer commits it again from the copy at the replaced version's path, and signs a replacement. The copy must be readable, have the version's digest, and be neither purged nor excluded. While the author is a writer, the path waits, as for any content that was not delivered. Cost: a later offline edit of the original conflicts with the copy. The rule is part of `ErasurePlan`, which the [simulation](../theft-simulation.md) runs.
 
-**Test.** `crates/gannet-cli/tests/regressions/access/renamed_delta_of_purged_content_waits_beside_its_copy.py`, also with `--purged-copy`.
+**Test.** `crates/gannet-cli/tests/regressions/purge/renamed_delta_of_purged_content_waits_beside_its_copy.py`, also with `--purged-copy`.

@@ -8,4 +8,4 @@
 
 **Fix.** The owner syncs once more, only if it has an operation that the relay lacks. The check is unchanged, and seed 2272008058 still catches its planted fault.
 
-**Tests.** Both seeds in `testing/gannet-sim/tests/seeds.rs`. `crates/gannet-cli/tests/regressions/access/sync_that_copies_a_revived_version_uploads_the_copy.py` shows that one real sync sends such a copy; it needed no change to the product.
+**Tests.** Both seeds in `testing/gannet-sim/tests/seeds.rs`. `crates/gannet-cli/tests/regressions/members/sync_that_copies_a_revived_version_uploads_the_copy.py` shows that one real sync sends such a copy; it needed no change to the product.

@@ -8,4 +8,4 @@
 
 **Fix** A commit of the whole directory replaces each link that is the last name of an unread update with an empty marker, which is the same proof (files9-2). If the file system has no room even for the marker, the link of a replaced file stays.
 
-**Test** `crates/gannet-cli/tests/regressions/power/replaced_update_keeps_its_space_on_full_disk.py`
+**Test** `crates/gannet-cli/tests/regressions/faults/replaced_update_keeps_its_space_on_full_disk.py`

@@ -10,4 +10,4 @@
 
 **Limit** A deletion that is committed by itself stands. Refusing it too would bring back every photograph that is deleted unopened, if it arrived together with an update of a loaded file.
 
-**Test** `crates/gannet-cli/tests/regressions/files/save_after_two_renames_drops_unread_update.py`
+**Test** `crates/gannet-cli/tests/regressions/saves/save_after_two_renames_drops_unread_update.py`

@@ -8,4 +8,4 @@
 
 **Fix.** A checkout keeps the link of a version that has only moved.
 
-**Test.** `crates/gannet-cli/tests/regressions/files/directory_over_unread_update_deletes_it.py`.
+**Test.** `crates/gannet-cli/tests/regressions/saves/directory_over_unread_update_deletes_it.py`.

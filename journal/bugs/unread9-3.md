@@ -8,4 +8,4 @@
 
 **Failed attempt** Commit c030d827 stored in the record of a removed file whether it had been read, and a new version with the same content inherited that. The script passed, but the flag took a missing link for a read. An unread update also lacks a link after a rename or a `cp -a` of the working directory, so a stale save replaced it with no conflict or notice ([files10-2](files10-2.md)). That is worse than this visible conflict, so the change was reverted. A fix needs positive evidence of the read.
 
-**Test** `crates/gannet-cli/tests/regressions/merge/read_update_counts_as_unread_after_restore.py`
+**Test** `crates/gannet-cli/tests/regressions/restore/read_update_counts_as_unread_after_restore.py`

@@ -5,4 +5,4 @@
 - **Cause.** The first command rewrote all records in one transaction, whose write-ahead log exceeded the spare file.
 - **Fix.** It rewrites 512 at a time, and empties the log in between. Cost: one checkpoint per 512 files, once.
 - **Second trigger** (`--history`). The rebuild of a large tree index failed on the full disk, and its write-ahead log kept the spare space. That log is now emptied after such a failure.
-- **Test.** `crates/gannet-cli/tests/regressions/operator/upgraded_device_cannot_evict_on_full_disk.py`
+- **Test.** `crates/gannet-cli/tests/regressions/upgrades/upgraded_device_cannot_evict_on_full_disk.py`

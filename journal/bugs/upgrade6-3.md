@@ -8,4 +8,4 @@
 
 **Fix.** The content of such a view is computed before the tree lists it, as in [upgrade6-4](upgrade6-4.md). If that fails, the tree has the current merge or the conflict, as on a new clone.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/restore_at_fails_on_merge_of_0_3_0.py`.
+**Test.** `crates/gannet-cli/tests/regressions/upgrades/restore_at_fails_on_merge_of_0_3_0.py`.

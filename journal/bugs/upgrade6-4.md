@@ -10,4 +10,4 @@
 
 **Limit.** If those rules give other bytes than 0.3.0 did, or refuse, the save still gets only the notice.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/stale_save_of_0_3_0_merge_drops_update.py`.
+**Test.** `crates/gannet-cli/tests/regressions/upgrades/stale_save_of_0_3_0_merge_drops_update.py`.

@@ -11,4 +11,4 @@
 **Cost.** Any command of the new build now ends the use of 0.3.0 on that home, even one that opens no database. A 0.3.0 daemon that was left running, against the upgrade steps, then neither commits nor exits (network7-5).
 Writing the version only with the migration of the stores would spare `id`, but not `status`, which opens them. `init` also opens them while it holds the home's lock, which that write needs. So it was left as it is.
 
-**Test.** `crates/gannet-cli/tests/regressions/operator/old_release_leaves_repository_in_migrated_home.py`
+**Test.** `crates/gannet-cli/tests/regressions/upgrades/old_release_leaves_repository_in_migrated_home.py`

@@ -4,4 +4,4 @@
 - **How it showed.** A save by rename then replaced the update with no conflict or notice.
 - **Cause.** The upgrade converted the access time mark before it created the link, and its repetition skipped files without the old mark.
 - **Fix.** It accepts either mark, and first renames the existing link, which needs no new inode.
-- **Test.** `crates/gannet-cli/tests/regressions/operator/killed_upgrade_forgets_unread_update.py`
+- **Test.** `crates/gannet-cli/tests/regressions/upgrades/killed_upgrade_forgets_unread_update.py`

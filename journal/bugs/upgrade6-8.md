@@ -8,4 +8,4 @@
 
 **Open.** The only other files that can shrink are the write-ahead logs. Checkpointing them was tried and fails, because the databases must grow first. Deallocating the blocks first would leave the index vouching for destroyed content if the command then failed, which is worse than the refusal. After the operator frees 2 MiB, the command works without a restart.
 
-**Tests.** `crates/gannet-cli/tests/regressions/operator/relay_upgraded_on_full_disk_cannot_drop.py`
+**Tests.** `crates/gannet-cli/tests/regressions/upgrades/relay_upgraded_on_full_disk_cannot_drop.py`

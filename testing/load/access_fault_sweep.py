@@ -7,12 +7,12 @@ import pathlib
 import subprocess
 import sys
 
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/access"))
-from common import *
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/harness"))
+from membership import *
 
 scenario, kind, stride = sys.argv[1], sys.argv[2], int((sys.argv[3:] or [1])[0])
 root = set_up()
-source = pathlib.Path(harness.__file__).resolve().parents[1] / "power/fault_library.c"
+source = pathlib.Path(driver.__file__).resolve().parents[1] / "power/fault_library.c"
 subprocess.run(["cc", "-shared", "-fPIC", "-o", root / "fault.so", source], check=True)
 (state := root / "state").mkdir()
 relay, base = Relay(state), generate_bytes(1, 200_000)

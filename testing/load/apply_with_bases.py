@@ -7,8 +7,8 @@ Usage: apply_with_bases.py SEED [--workdir]
 import pathlib
 import sys
 
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/clients"))
-from harness import *
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/harness"))
+from network_driver import *
 
 seed = int(sys.argv[1])
 generator = random.Random(seed)

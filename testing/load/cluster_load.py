@@ -52,7 +52,7 @@ for name, default in {
     parser.add_argument("--" + name.replace("_", "-"), type=type(default), default=default)
 options = parser.parse_args()
 features, BINARY = set(options.features.split(",")), os.path.abspath(os.environ["GANNET"])
-FAULT_SOURCE = pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/power/fault_library.c"
+FAULT_SOURCE = pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/harness/fault_library.c"
 CLONE_NEWNET, CLONE_NEWNS, EXT4_IOC_SHUTDOWN = 0x40000000, 0x20000, 0x8004587D
 assert ctypes.CDLL(None).unshare(CLONE_NEWNET | CLONE_NEWNS) == 0, "cannot create the network and mount namespaces"
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))

@@ -8,8 +8,8 @@ import gzip
 import pathlib
 import sys
 
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/clients"))
-from harness import *
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/harness"))
+from network_driver import *
 
 generator, does_courier_dial = random.Random(int(sys.argv[1])), sys.argv[2] == "courier-dials"
 root = set_up()

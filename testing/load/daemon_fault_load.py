@@ -1,6 +1,6 @@
 """Three daemons share a CSV file, a GeoPackage and a WAL database while users insert rows, under kills, power loss and full disks.
 
-Usage: daemon_fault_load.py SEED SECONDS, with regressions/power on PYTHONPATH. Every confirmed row must end once in each device's file.
+Usage: daemon_fault_load.py SEED SECONDS, with regressions/harness on PYTHONPATH. Every confirmed row must end once in each device's file.
 """
 
 import atexit
@@ -14,15 +14,15 @@ import sys
 import time
 
 import power_disk
-from power_disk import Disk, harness
+from power_disk import Disk, driver
 
 rng, PATHS = random.Random(sys.argv[1]), ["a.csv", "g.gpkg", "w.sqlite"]
 root = power_disk.set_up() / "m"
 root.mkdir()
 subprocess.run(["mount", "-t", "tmpfs", "tmpfs", root], check=True)
 atexit.register(subprocess.run, ["umount", "-l", root])
-relay, disks = harness.Relay(root), [Disk(root, f"disk{index}", 128 << 20) for index in range(3)]
-devices = [harness.Device(disk.path, f"device{index}") for index, disk in enumerate(disks)]
+relay, disks = driver.Relay(root), [Disk(root, f"disk{index}", 128 << 20) for index in range(3)]
+devices = [driver.Device(disk.path, f"device{index}") for index, disk in enumerate(disks)]
 power_disk.create_team(relay.url, devices)
 confirmed, counts, daemons, events = collections.defaultdict(set), collections.Counter(), [None] * 3, []
 
@@ -59,7 +59,7 @@ def read_tags(file):
 
 def start_daemon(index):
     log = open(root / f"daemon{index}.log", "a")
-    daemons[index] = harness.spawn(["daemon"], stdout=log, stderr=log, **devices[index].get_options())
+    daemons[index] = driver.spawn(["daemon"], stdout=log, stderr=log, **devices[index].get_options())
 
 
 creator = devices[0]
@@ -106,7 +106,7 @@ while time.monotonic() < deadline:
         while time.monotonic() < end and not (staging.exists() and os.listdir(staging)):
             time.sleep(0.001)
         time.sleep(rng.random() * 0.03)
-        harness.kill(daemons[index])
+        driver.kill(daemons[index])
         if action == "power":
             disks[index].lose_power(rng.random() < 0.5)
         start_daemon(index)
@@ -157,11 +157,11 @@ for index, device in enumerate(devices if errors else []):
         device.run("conflicts").stdout.decode(),
         (root / f"daemon{index}.log").read_text()[-1500:],
     )
-    harness.kill(daemons[index])
+    driver.kill(daemons[index])
 if errors:
     for device in devices * 2:
         device.run("sync", expected=None)
     print("AFTER SYNC", list_errors(), *events[120:], sep="\n")
 for daemon in daemons:
-    harness.kill(daemon)
+    driver.kill(daemon)
 sys.exit(bool(errors))

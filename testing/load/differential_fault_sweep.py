@@ -1,6 +1,6 @@
 """Injects one fault at each system call of a command, recovers, and compares the result with runs that had no fault.
 
-Usage: differential_fault_sweep.py SCENARIO[,...] KIND[,...] SECONDS_PER_SCENARIO [INDEX FOLLOW_UP], with regressions/power on PYTHONPATH.
+Usage: differential_fault_sweep.py SCENARIO[,...] KIND[,...] SECONDS_PER_SCENARIO [INDEX FOLLOW_UP], with regressions/harness on PYTHONPATH.
 The victim's home and working directory are on two ext4 images. Every trial starts from the same images.
 A trial is: the command with the fault, a follow-up action, the command again if it failed, and syncs.
 Each fact of the result (a file, a mode, a notice, a member, a verdict) must occur in a run in which the command preceded or followed the follow-up.
@@ -26,7 +26,7 @@ import traceback
 import types
 
 import power_disk
-from power_disk import Disk, harness
+from power_disk import Disk, driver
 
 from fault_scenarios import FOLLOW_UPS, SCENARIOS
 from snapshot_disk import create_disk
@@ -86,9 +86,9 @@ def run_scenario(name, kinds, seconds):
         Disk(base, "o", 96 << 20),
     )
     relay, alice, victim = (
-        harness.Relay(other_disk.path),
-        harness.Device(other_disk.path, "alice"),
-        harness.Device(home_disk.path, "victim"),
+        driver.Relay(other_disk.path),
+        driver.Device(other_disk.path, "alice"),
+        driver.Device(home_disk.path, "victim"),
     )
     victim.directory = work_disk.path / "work"
     context = types.SimpleNamespace(
@@ -149,7 +149,7 @@ def run_scenario(name, kinds, seconds):
                 ]
                 if command == ["daemon"]:
                     daemon = subprocess.Popen(
-                        [*prefix[2:], harness.BINARY, "daemon", "--no-status-page"],
+                        [*prefix[2:], driver.BINARY, "daemon", "--no-status-page"],
                         stdout=subprocess.PIPE,
                         stderr=open(base / "daemon.log", "w"),
                         **victim.get_options(),
@@ -157,7 +157,7 @@ def run_scenario(name, kinds, seconds):
                     try:
                         facts |= set(context.drive_daemon(daemon))
                     finally:
-                        harness.kill(daemon), daemon.stdout.read()
+                        driver.kill(daemon), daemon.stdout.read()
                     transcript.append((base / "daemon.log").read_text()[-900:])
                 else:
                     code = run_command(victim, *command, prefix=prefix).returncode

@@ -9,7 +9,7 @@ import re
 import shutil
 import sqlite3
 
-from power_disk import harness
+from power_disk import driver
 
 SCENARIOS = {}
 
@@ -72,7 +72,7 @@ FOLLOW_UPS = {
 
 def create_team(context, author=None, clones=True):
     victim, alice = context.victim, context.alice
-    context.recovery = harness.Device(context.other, "recovery")
+    context.recovery = driver.Device(context.other, "recovery")
     creator, other = (victim, alice) if clones else (alice, victim)
     context.url = creator.get_json(
         "init", creator.directory, "--relay", context.relay.url, "--member-name", creator.root.name, "--recovery-key", context.recovery.key
@@ -438,7 +438,7 @@ def prepare_receive_purge(context):
 
 def add_outsider(context):
     victim, alice = create_team(context)
-    bob = context.bob = harness.Device(context.other, "bob")
+    bob = context.bob = driver.Device(context.other, "bob")
     victim.run("member", "add", bob.key, "--name", "bob"), victim.run("sync"), bob.run("clone", context.url, bob.directory)
     bob.write("bob.txt", create_text("b")), bob.run("sync"), victim.run("sync")
     context.collect_facts = lambda: [f"bob {context.run_command(bob, 'sync').returncode} {sorted(bob.get_tree().items())}"[:400]]
@@ -520,7 +520,7 @@ def prepare_restored_home(context):
     shutil.copytree(victim.home, context.other / "backup")
     edit_files(victim, "first"), victim.run("sync"), alice.run("sync"), edit_files(alice, "second"), alice.run("sync")
     victim.write("unpushed.txt", create_text("u")), victim.run("commit")
-    harness.restore_directory(context.other / "backup", victim.home)
+    driver.restore_directory(context.other / "backup", victim.home)
     return ["sync"]
 
 
@@ -529,7 +529,7 @@ def prepare_restored_directory(context):
     victim, _alice = create_team(context)
     shutil.copytree(victim.directory, context.other / "backup")
     edit_files(victim, "first"), (victim.directory / "other/c.txt").unlink(), victim.write("new.txt", create_text("u")), victim.run("sync")
-    harness.restore_directory(context.other / "backup", victim.directory)
+    driver.restore_directory(context.other / "backup", victim.directory)
     return ["sync"]
 
 
@@ -569,7 +569,7 @@ def create_organization(context):
     victim.run(
         "organization", "create", "team", "--relay", context.relay.url, "--key-home", context.other / "key", "--member-name", "victim"
     )
-    context.bob = harness.Device(context.other, "bob")
+    context.bob = driver.Device(context.other, "bob")
     rows = f"person,key,repository,role\nalice,{alice.key},one;two,writer\nbob,{context.bob.key},one;two,writer\ncarol,,one;two,admin\n"
     (context.other / "people.csv").write_text(rows)
     context.sync, context.follow_ups = ["sync", "--all"], ["none"]
@@ -649,7 +649,7 @@ def prepare_remove_all(context):
 
 def add_linked_device(context):
     victim, _alice, bob = add_outsider(context)
-    tablet = harness.Device(context.other, "tablet")
+    tablet = driver.Device(context.other, "tablet")
     link = re.search(r"gannet\S*:\S{40,}?(?=\")", json.dumps(bob.get_json("device", "link")))[0]
     bob.get_json("device", "link"), bob.run("sync"), tablet.run("join", link, "--bare"), victim.run("sync")
     context.collect_facts = lambda: [
@@ -675,7 +675,7 @@ def write_shapefile(device, tags):
     ]
     [file.unlink() for file in device.directory.glob("nests.???")]
     source = json.dumps({"type": "FeatureCollection", "features": features})
-    harness.subprocess.run(["ogr2ogr", device.directory / "nests.shp", "/vsistdin/"], input=source, text=True, check=True)
+    driver.subprocess.run(["ogr2ogr", device.directory / "nests.shp", "/vsistdin/"], input=source, text=True, check=True)
 
 
 def create_shapefile(context):
@@ -723,7 +723,7 @@ def prepare_database_only(context):
 
 @register_scenario
 def prepare_upgrade(context):
-    current, harness.sys.modules["driver"].BINARY = harness.BINARY, os.environ["GANNET_0_3_0"]
+    current, driver.sys.modules["driver"].BINARY = driver.BINARY, os.environ["GANNET_0_3_0"]
     try:
         context.relay.stop(), shutil.rmtree(context.relay.data), context.relay.start()
         for device in (context.victim, context.alice):
@@ -732,7 +732,7 @@ def prepare_upgrade(context):
         victim, alice = create_team(context)
         edit_files(alice, "first"), alice.run("sync"), victim.run("sync"), edit_files(victim, "second"), victim.run("commit")
     finally:
-        harness.sys.modules["driver"].BINARY = current
+        driver.sys.modules["driver"].BINARY = current
     return ["sync"]
 
 
@@ -783,7 +783,7 @@ def append_features(device, *tags):
     ]
     file, source = device.directory / "nests.gpkg", json.dumps({"type": "FeatureCollection", "features": features})
     options = ["-append"] if file.exists() else ["-f", "GPKG"]
-    harness.subprocess.run(["ogr2ogr", *options, file, "/vsistdin/", "-nln", "nests"], input=source, text=True, check=True)
+    driver.subprocess.run(["ogr2ogr", *options, file, "/vsistdin/", "-nln", "nests"], input=source, text=True, check=True)
 
 
 @register_scenario
@@ -846,16 +846,16 @@ def prepare_daemon(context):
                 victim.write("new/file.bin", random.Random(7).randbytes(20_000))
             elif step == 2:
                 (alice.directory / "other").rename(alice.directory / "renamed"), append_bytes(alice.directory / "new/file.bin", b"alice")
-            deadline = harness.time.monotonic() + 45
+            deadline = driver.time.monotonic() + 45
             while daemon.poll() is None:
                 alice.run("sync", expected=None)
                 with contextlib.suppress(FileNotFoundError):
                     if list_contents(alice) == list_contents(victim) and victim.get_json("status", expected=None).get("verdict") == "safe":
                         break
-                if harness.time.monotonic() > deadline:
+                if driver.time.monotonic() > deadline:
                     yield f"stall in step {step}: {victim.run('status', expected=None).stdout.decode()[-400:]}"
                     return
-                harness.time.sleep(0.4)
+                driver.time.sleep(0.4)
 
     context.drive_daemon, context.follow_ups, context.repeats = drive_daemon, ["none"], False
     return ["daemon"]

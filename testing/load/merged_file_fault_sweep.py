@@ -1,6 +1,6 @@
 """Injects one fault at each modifying system call of a command on merged files, recovers, and checks the rows.
 
-Usage: merged_file_fault_sweep.py SCENARIO[,SCENARIO...] KIND[,KIND...] SECONDS_PER_SCENARIO [INDEX EDITS], with regressions/power on PYTHONPATH.
+Usage: merged_file_fault_sweep.py SCENARIO[,SCENARIO...] KIND[,KIND...] SECONDS_PER_SCENARIO [INDEX EDITS], with regressions/harness on PYTHONPATH.
 KIND is kill, power, journal (power loss after a journal commit), eio or enospc. EDITS is 1 if the user edits before recovery.
 Every trial starts from the same ext4 images, so inodes and change times are those of the set-up.
 """
@@ -19,7 +19,7 @@ import sys
 import time
 
 import power_disk
-from power_disk import Disk, harness
+from power_disk import Disk, driver
 
 PATHS = ["a.csv", "g.gpkg", "w.sqlite"]
 temporary_root = power_disk.set_up()
@@ -93,7 +93,7 @@ def run_scenario(scenario, kinds, seconds):
     base = root / scenario.replace(":", "_")
     base.mkdir()
     disks = disk, other_disk = Disk(base, "v", 96 << 20), Disk(base, "o", 96 << 20)
-    relay, alice, victim = harness.Relay(other_disk.path), harness.Device(other_disk.path, "alice"), harness.Device(disk.path, "victim")
+    relay, alice, victim = driver.Relay(other_disk.path), driver.Device(other_disk.path, "alice"), driver.Device(disk.path, "victim")
     url = victim.get_json("init", victim.directory, "--relay", relay.url, "--member-name", "victim")["url"]
     create_files(victim)
     victim.run("member", "add", alice.key, "--name", "alice")

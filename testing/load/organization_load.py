@@ -9,8 +9,8 @@ import json
 import pathlib
 import sys
 
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/access"))
-from common import *
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/harness"))
+from membership import *
 
 seed = int(sys.argv[1])
 features = set((sys.argv[2] if sys.argv[2:] else "remove,none,groups,invitations,partial_sync,member_remove,home_restore").split(","))

@@ -30,7 +30,7 @@ import zipfile
 
 from probe_cluster import TABLE, Cluster, Device, Relay, damage_file, execute_sql, fetch_url, find_largest_pack, run_tool, wait_until
 
-FAULT_SOURCE = pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/power/fault_library.c"
+FAULT_SOURCE = pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/harness/fault_library.c"
 CLONE_NEWNET, CLONE_NEWNS, CLONE_NEWPID = 0x40000000, 0x20000, 0x20000000
 ORGANIZATION_HEADER = "person,key,group,repository,role\n"
 

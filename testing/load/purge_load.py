@@ -19,8 +19,8 @@ import subprocess
 import sys
 import time
 
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/access"))
-from common import *
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/harness"))
+from membership import *
 
 FEATURES = "purge,retention,local_approval,rename,tables,restore,roles,removal,compact,relay_loss,home_restore,kill"
 seed = int(sys.argv[1])
@@ -167,7 +167,7 @@ def run_action(device):
     elif action == "kill":
         process = device.spawn("sync", "--allow-mass-deletion")
         time.sleep(rng.random() * 0.12)
-        harness.kill(process)
+        driver.kill(process)
         record_event("fault", fault="kill", node=device.root.name)
     elif action == "purge" and versions and is_up_to_date(admin):
         purge_path(admin, rng.choice(versions[-10:])["path"], rng.random() < 0.6, "local_approval" not in features or rng.random() < 0.6)

@@ -18,8 +18,8 @@ import pathlib
 import random
 import sys
 
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/files"))
-from harness import *
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/harness"))
+from mount_driver import *
 
 parser = argparse.ArgumentParser()
 parser.add_argument("seed", type=int)
@@ -38,7 +38,7 @@ relay, old_names, run_command = Relay(root), {"alice", "bob", "carol"} if option
 
 
 def run_on_release(device, *arguments, **keywords):
-    known_harness.BINARY = os.environ["GANNET_0_3_0"] if device.name in old_names else BINARY
+    file_driver.BINARY = os.environ["GANNET_0_3_0"] if device.name in old_names else BINARY
     return run_command(device, *arguments, **keywords)
 
 

@@ -1,6 +1,6 @@
 """Injects one fault at each system call of a relay that takes a push, a purge, a repair or a refill, and audits it after a restart.
 
-Usage: relay_fault_sweep.py SCENARIO[,...] KIND[,...] SECONDS_PER_SCENARIO, with regressions/power on PYTHONPATH.
+Usage: relay_fault_sweep.py SCENARIO[,...] KIND[,...] SECONDS_PER_SCENARIO, with regressions/harness on PYTHONPATH.
 SCENARIO: push, purge, repair, rebuild. KIND: kill, power, data_power, volume_power, eio, burst, outage, enospc, read, read_burst, eio_power.
 The data directory and the volume are two ext4 images, or those of RELAY_FS. A new member must get from the restarted relay alone all that
 `status` reported as held, the author's next sync must complete the rest, and purged blocks must leave the packs.
@@ -18,7 +18,7 @@ import sys
 import time
 
 import power_disk
-from power_disk import harness
+from power_disk import driver
 
 from snapshot_disk import create_disk
 
@@ -51,18 +51,18 @@ def run_scenario(name, kinds, seconds):
             "127.0.0.1:7440",
         ]
         process = subprocess.Popen(
-            [*prefix, harness.BINARY, *arguments, *options], stdout=subprocess.PIPE, stderr=open(base / "relay.log", "a"), text=True
+            [*prefix, driver.BINARY, *arguments, *options], stdout=subprocess.PIPE, stderr=open(base / "relay.log", "a"), text=True
         )
-        harness.processes.append(process)
+        driver.processes.append(process)
         return process, process.stdout.readline().strip()
 
     def stop_relay(process):
-        harness.kill(process)
+        driver.kill(process)
         process.stdout.read()
-        harness.processes.remove(process)
+        driver.processes.remove(process)
 
     process, relay_url = start_relay()
-    author, auditor, recovery = (harness.Device(base / "devices", device) for device in ("author", "auditor", "recovery"))
+    author, auditor, recovery = (driver.Device(base / "devices", device) for device in ("author", "auditor", "recovery"))
     url = author.get_json("init", author.directory, "--relay", relay_url, "--recovery-key", recovery.key)["url"]
     author.run("member", "add", auditor.key)
     for index in range(12):
@@ -91,7 +91,7 @@ def run_scenario(name, kinds, seconds):
         for disk in disks:
             subprocess.run(["cp", "--sparse=always", f"{disk.image_path}.0", disk.image_path], check=True)
             disk.mount()
-        harness.restore_directory(base / "devices.0", base / "devices")
+        driver.restore_directory(base / "devices.0", base / "devices")
         (base / "relay.log").write_text("")
         prefix = [
             "env",
@@ -119,7 +119,7 @@ def run_scenario(name, kinds, seconds):
                 else:
                     errors.append(f"the running relay does not recover, exit statuses {codes}")
                 is_held = is_held or not errors
-                harness.restore_directory(base / "devices.0/auditor", auditor.root)
+                driver.restore_directory(base / "devices.0/auditor", auditor.root)
         stop_relay(process)
         calls = (base / "log").read_text().splitlines()
         if "power" in kind:

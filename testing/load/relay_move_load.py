@@ -11,8 +11,8 @@ import pathlib
 import random
 import sys
 
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/operator"))
-from harness import *
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/harness"))
+from relay_driver import *
 
 parser = argparse.ArgumentParser()
 parser.add_argument("seed", type=int)

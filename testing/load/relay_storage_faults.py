@@ -11,8 +11,8 @@ import re
 import sqlite3
 import sys
 
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/operator"))
-from harness import *
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/harness"))
+from relay_driver import *
 
 seed = int(sys.argv[1])
 rng, root = random.Random(seed), set_up()

@@ -1,6 +1,6 @@
 """Removes a tablet while other members concurrently change roles and add devices, and checks who reads a later file.
 
-Usage: removal_load.py FIRST_SEED LAST_SEED, with regressions/power on PYTHONPATH. Neither the tablet nor a device that it added
+Usage: removal_load.py FIRST_SEED LAST_SEED, with regressions/harness on PYTHONPATH. Neither the tablet nor a device that it added
 without the remover's knowledge may read that file, and every other member must. It prints the steps of each wrong history.
 """
 
@@ -9,15 +9,15 @@ import random
 import shutil
 import sys
 
-import harness
+import driver
 
-root, counts = harness.set_up(), collections.Counter()
+root, counts = driver.set_up(), collections.Counter()
 
 
 def run_history(seed, base):
-    rng, steps, relay = random.Random(seed), [], harness.Relay(base)
+    rng, steps, relay = random.Random(seed), [], driver.Relay(base)
     names = ["alice", "bob", "carol", "dave", "tablet", "first", "second", "third"]
-    alice, bob, carol, dave, tablet, *newcomers = [harness.Device(base, name) for name in names]
+    alice, bob, carol, dave, tablet, *newcomers = [driver.Device(base, name) for name in names]
     name_by_key = {device.key: device.root.name for device in [alice, bob, carol, dave, tablet, *newcomers]}
 
     def run_step(device, *arguments):
@@ -87,8 +87,8 @@ def run_history(seed, base):
 for seed in range(int(sys.argv[1]), int(sys.argv[2]) + 1):
     (root / str(seed)).mkdir()
     counts[run_history(seed, root / str(seed))] += 1
-    for process in harness.processes:
-        harness.kill(process)
+    for process in driver.processes:
+        driver.kill(process)
     shutil.rmtree(root / str(seed))
 print("RESULT", dict(counts))
 sys.exit(1 if counts["wrong"] else 0)

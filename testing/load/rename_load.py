@@ -8,11 +8,11 @@ import pathlib
 import random
 import sys
 
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/merge"))
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/harness"))
 from survey import *
 
 # isort: split
-import driver  # `survey` adds its directory to `sys.path`.
+import driver
 
 rng, current_binary = random.Random(int(sys.argv[1])), driver.BINARY
 if "--upgrade" in sys.argv:

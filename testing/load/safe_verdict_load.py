@@ -1,6 +1,6 @@
 """Takes random steps on three devices, and after each audits every `safe` verdict by a clone from the relay alone.
 
-Usage: safe_verdict_load.py SEED STEP_COUNT [OLD_NODE,...], with regressions/power on PYTHONPATH. The listed nodes, out of relay and device0 to
+Usage: safe_verdict_load.py SEED STEP_COUNT [OLD_NODE,...], with regressions/harness on PYTHONPATH. The listed nodes, out of relay and device0 to
 device2, run GANNET_0_4_0. The steps are edits, holds, requests, evictions, purges, retention, kills, daemons, adoptions, lost indexes, and
 restored homes, directories and relays. It prints the steps and exits with 1 at the first wrong verdict, or if the devices do not converge.
 """
@@ -16,16 +16,16 @@ import sys
 import time
 import urllib.request
 
-import harness
+import driver
 
 seed, step_count, old_nodes = int(sys.argv[1]), int(sys.argv[2]), "".join(sys.argv[3:]).split(",")
-rng, root, counts, transcript = random.Random(seed), harness.set_up(), collections.Counter(), []
-NEW_BINARY = harness.BINARY
+rng, root, counts, transcript = random.Random(seed), driver.set_up(), collections.Counter(), []
+NEW_BINARY = driver.BINARY
 PATHS = [f"{directory}/{name}" for directory in ("plots", "media") for name in ("a.bin", "b.jpg", "c.csv", "d.log")]
 
 
 def select_binary(node):
-    harness.BINARY = os.environ["GANNET_0_4_0"] if node in old_nodes else NEW_BINARY
+    driver.BINARY = os.environ["GANNET_0_4_0"] if node in old_nodes else NEW_BINARY
 
 
 def fail(message):
@@ -35,7 +35,7 @@ def fail(message):
     sys.exit(1)
 
 
-class Device(harness.Device):
+class Device(driver.Device):
     """`has_checked_relay` is whether it has completed a sync since the relay lost data. Until then its verdict may be stale."""
 
     has_checked_relay, has_intact_indexes = True, True
@@ -139,7 +139,7 @@ def sync_with_peer(device):
     process, peer_url = peer.serve()
     transcript.append(f"{peer.root.name} serves")
     device.run("sync", peer_url, "--timeout", 30)
-    harness.kill(process)
+    driver.kill(process)
 
 
 def carry_bundle(device):
@@ -238,7 +238,7 @@ def run_daemon(device):
     select_binary(device.root.name)
     log_path = root / "daemon.log"
     with open(log_path, "w") as log:
-        daemon = harness.spawn(["daemon", "--events", "--no-discovery"], stdout=subprocess.DEVNULL, stderr=log, **device.get_options())
+        daemon = driver.spawn(["daemon", "--events", "--no-discovery"], stdout=subprocess.DEVNULL, stderr=log, **device.get_options())
     transcript.append(f"{device.root.name} starts a daemon")
     deadline, source = time.monotonic() + 2, None
     while time.monotonic() < deadline and not source:
@@ -256,7 +256,7 @@ def run_daemon(device):
         with urllib.request.urlopen(page_url.rstrip("/") + "/status.json") as response:
             if all(repository["verdict"] == "safe" for repository in json.load(response)["repositories"]):
                 source = "the page"
-    harness.kill(daemon)
+    driver.kill(daemon)
     if source:
         audit_verdict(device, source)
 
@@ -279,7 +279,7 @@ STEP_WEIGHTS = {
     run_daemon: 3,
 }
 select_binary("relay")
-relay = harness.Relay(root, "relay", "--release-grace", "1s")
+relay = driver.Relay(root, "relay", "--release-grace", "1s")
 devices, observer = [Device(root, f"device{index}") for index in range(3)], Device(root, "observer")
 shutil.copytree(observer.home, root / "observer-home")
 url = devices[0].get_json("init", devices[0].directory, "--relay", relay.url)["url"]
@@ -308,9 +308,9 @@ for device in devices:
         device.run("priority", "*", "normal")
 for device in devices * 4:
     device.run("sync", "--allow-mass-deletion", "--timeout", 30)
-if any(harness.get_versions(device) != harness.get_versions(devices[0]) for device in devices):
+if any(driver.get_versions(device) != driver.get_versions(devices[0]) for device in devices):
     problems = [[(problem["kind"], problem["files"]) for problem in device.get_json("status")["problems"]] for device in devices]
     fail(
-        f"the directories differ by {[set(harness.get_versions(device)) ^ set(harness.get_versions(devices[0])) for device in devices]}: {problems}"
+        f"the directories differ by {[set(driver.get_versions(device)) ^ set(driver.get_versions(devices[0])) for device in devices]}: {problems}"
     )
 print(f"RESULT seed {seed}: {dict(counts)}")

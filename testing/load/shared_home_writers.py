@@ -7,8 +7,8 @@ present, and every batch is whole. It needs GANNET_WHEEL. Usage: shared_home_wri
 import pathlib
 import sys
 
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/clients"))
-from harness import *
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/harness"))
+from network_driver import *
 
 WORKER_SOURCE = """
 import gannet, os, random, sys

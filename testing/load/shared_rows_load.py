@@ -17,11 +17,11 @@ import shutil
 import struct
 import sys
 
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/merge"))
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/harness"))
 from survey import *
 
 # isort: split
-import driver  # `survey` adds its directory to `sys.path`.
+import driver
 
 NEW_BINARY, OLD_BINARY = driver.BINARY, os.environ["GANNET_0_4_0"]
 seed, extension, mode, round_count = int(sys.argv[1]), sys.argv[2], sys.argv[3], int((sys.argv[4:] or [4])[0])

@@ -6,11 +6,11 @@ Usage: upgrade_kill_sweep.py JOURNAL_MODE SYSCALL... Requires strace and $GANNET
 import pathlib
 import sys
 
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/merge"))
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[2] / "crates/gannet-cli/tests/regressions/harness"))
 from survey import *
 
 # isort: split
-import driver  # `survey` adds its directory to `sys.path`.
+import driver
 
 current_binary, old_binary = driver.BINARY, pathlib.Path(os.environ["GANNET_0_3_0"])
 

@@ -116,6 +116,7 @@ fn run_case(case: &Case, expectation: Expectation) -> Result<(), Failed> {
         .arg(&case.script)
         .args(&case.arguments)
         .env("GANNET", executable)
+        .env("PYTHONPATH", Path::new(DIRECTORY).join("harness"))
         .stdin(Stdio::null())
         .stdout(log.as_file().try_clone()?)
         .stderr(log.as_file().try_clone()?)

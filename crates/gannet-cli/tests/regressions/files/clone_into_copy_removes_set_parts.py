@@ -5,7 +5,7 @@
 --control makes the edit after the clone.
 """
 
-from harness import *
+from mount_driver import *
 
 PATHS = [f"roads.{extension}" for extension in ("dbf", "prj", "shp", "shx")]
 

@@ -6,7 +6,7 @@ The file was part of the held deletion earlier, and was restored. --control remo
 
 import re
 
-from harness import *
+from mount_driver import *
 
 root = create_root()
 (alice,) = create_team(root, Relay(root), ["alice"])

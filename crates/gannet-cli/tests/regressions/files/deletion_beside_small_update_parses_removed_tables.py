@@ -7,7 +7,7 @@ With --control, the small table has no update.
 import re
 import shutil
 
-from harness import *
+from mount_driver import *
 
 root = create_root()
 alice, bob = create_team(root, Relay(root), ["alice", "bob"])

@@ -6,7 +6,7 @@ Exchanging them must delete nothing, while a file that is deleted from the mount
 --control mounts the first card again.
 """
 
-from harness import *
+from mount_driver import *
 
 root = create_root(has_mounts=True)
 alice, bob = create_team(root, Relay(root), ["alice", "bob"])

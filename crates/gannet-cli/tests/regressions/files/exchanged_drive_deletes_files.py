@@ -5,7 +5,7 @@ The trigger is one file with equal size and mtime on both cards, such as a logge
 --control gives the two copies different mtimes.
 """
 
-from harness import *
+from mount_driver import *
 
 root = create_root(has_mounts=True)
 alice, bob = create_team(root, Relay(root), ["alice", "bob"])

@@ -5,7 +5,7 @@
 strace fails each removal in the root of Bob's directory with EIO, during one sync. --control fails none.
 """
 
-from harness import *
+from mount_driver import *
 
 root = create_root()
 alice, bob = create_team(root, Relay(root), ["alice", "bob"])

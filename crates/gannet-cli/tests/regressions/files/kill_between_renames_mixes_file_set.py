@@ -5,7 +5,7 @@
 --control leaves the kill out.
 """
 
-from harness import *
+from mount_driver import *
 
 root = create_root()
 alice, bob = create_team(root, Relay(root), ["alice", "bob"])

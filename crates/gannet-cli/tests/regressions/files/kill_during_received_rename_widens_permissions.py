@@ -5,7 +5,7 @@
 --control leaves the kill out.
 """
 
-from harness import *
+from mount_driver import *
 
 os.umask(0o022)
 root = create_root()

@@ -5,7 +5,7 @@ A process increments a counter at each end of the file in turn, so the two never
 --control makes the same writes with pwrite.
 """
 
-from harness import *
+from mount_driver import *
 
 WRITER = """
 import mmap, os, sys, time

@@ -8,7 +8,7 @@ file has a writable mapping. --control makes the second store with pwrite.
 import mmap
 import signal
 
-from harness import *
+from mount_driver import *
 
 ATTEMPT_COUNT = 8  # Writeback by the kernel or another process's syncfs cleans the page, and hides the bug.
 root = create_root()

@@ -8,7 +8,7 @@ With --unreadable-rules the target directory has an unreadable .gannetignore, an
 --control deletes the file, which must reach the other device.
 """
 
-from harness import *
+from mount_driver import *
 
 WITHOUT_OVERRIDES = ("setpriv", "--bounding-set", "-dac_override,-dac_read_search")
 root = create_root(has_mounts=True)

@@ -6,7 +6,7 @@ The checkout that removes the old name precedes the fetch of the content. --cont
 --compacted shows the same for a pure rename on a compacted device.
 """
 
-from harness import *
+from mount_driver import *
 
 root = create_root()
 os.umask(0o022)

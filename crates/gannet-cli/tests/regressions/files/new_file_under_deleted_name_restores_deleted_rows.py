@@ -4,7 +4,7 @@
 The new table shares only the header with any earlier version. --control gives it another name.
 """
 
-from harness import *
+from mount_driver import *
 
 HEADER = "plot,species,count\n"
 root = create_root()

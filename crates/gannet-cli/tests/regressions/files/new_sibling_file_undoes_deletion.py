@@ -7,7 +7,7 @@ With --plain-rename the new file is a renamed one, --other-directory gives it th
 An unread update must return once, in a conflict, and a second deletion must end that.
 """
 
-from harness import *
+from mount_driver import *
 
 HEADER = "plot,species,count\n"
 root = create_root()

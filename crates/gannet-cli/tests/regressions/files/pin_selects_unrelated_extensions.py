@@ -4,7 +4,7 @@
 --control pins '*.tsv' instead.
 """
 
-from harness import *
+from mount_driver import *
 
 root = create_root()
 alice, bob = create_team(root, Relay(root), ["alice", "bob"])

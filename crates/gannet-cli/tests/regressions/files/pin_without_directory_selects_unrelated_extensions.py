@@ -6,7 +6,7 @@
 
 import random
 
-from harness import *
+from mount_driver import *
 
 root = create_root()
 (alice,) = create_team(root, Relay(root), ["alice"])

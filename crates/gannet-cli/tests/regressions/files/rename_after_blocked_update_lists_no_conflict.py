@@ -5,7 +5,7 @@ The old name comes back with the edit, the renamed file lacks it, and no device 
 --control leaves out the sync while the file is open.
 """
 
-from harness import *
+from mount_driver import *
 
 root = create_root()
 alice, bob = create_team(root, Relay(root), ["alice", "bob"])

@@ -5,7 +5,7 @@
 --file renames the file itself. Another file is really deleted, and that must arrive. --control encodes the new name in UTF-8.
 """
 
-from harness import *
+from mount_driver import *
 
 root = create_root()
 alice, bob = create_team(root, Relay(root), ["alice", "bob"])

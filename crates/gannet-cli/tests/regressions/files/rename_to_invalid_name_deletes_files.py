@@ -5,7 +5,7 @@
 --control encodes the new name in UTF-8. With --daemon, a daemon commits the rename.
 """
 
-from harness import *
+from mount_driver import *
 
 root = create_root()
 alice, bob = create_team(root, Relay(root), ["alice", "bob"])

@@ -5,7 +5,7 @@ An instrument keeps writing site/sonde.nc while its directory is renamed. A rena
 --control stops the instrument before the rename.
 """
 
-from harness import *
+from mount_driver import *
 
 root = create_root()
 alice, bob = create_team(root, Relay(root), ["alice", "bob"])

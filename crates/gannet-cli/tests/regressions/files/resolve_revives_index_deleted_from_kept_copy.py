@@ -4,7 +4,7 @@
 Queries through that index omit features. --control keeps the index in the edit.
 """
 
-from harness import *
+from mount_driver import *
 
 EXTENSIONS = ("dbf", "qix", "shp", "shx")
 

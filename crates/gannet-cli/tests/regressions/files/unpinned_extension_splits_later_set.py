@@ -6,7 +6,7 @@ With --dbf the pattern is `*.dbf`: the .dbf never arrives, although `ls` lists i
 --control adds the second shapefile before the eviction.
 """
 
-from harness import *
+from mount_driver import *
 
 EXTENSIONS = ("shp", "shx", "dbf")
 

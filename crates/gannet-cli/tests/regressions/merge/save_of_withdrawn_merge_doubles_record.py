@@ -9,9 +9,8 @@ She corrects Bob's record in her buffer and saves, and `resolve --merge` has bot
 
 import pathlib
 
+import driver
 from survey import *
-
-import driver  # `survey` adds its directory to `sys.path`.
 
 BASE = b"tag,site,mass\nA,north,1.5\nB,north,2.5\nC,north,3.5\n"
 

@@ -6,7 +6,7 @@
 --leave leaves the relay's last repository instead. --control does neither.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, alice = create_devices("alice")
 alice.create_repository("birds", relay)

@@ -5,7 +5,7 @@
 --blocked blocks the device's key instead. --control does neither.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, alice = create_devices("alice")
 alice.create_repository("birds", relay)

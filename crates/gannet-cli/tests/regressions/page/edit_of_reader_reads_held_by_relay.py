@@ -5,7 +5,7 @@
 --control edits nothing.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, alice, bob = create_devices("alice", "bob")
 alice.create_repository("birds", relay)

@@ -6,7 +6,7 @@
 --command uses `member dismiss`. Work that is excluded later must be reported again. --control: the laptop edits nothing.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, alice, bob, carol = create_devices("alice", "bob", "carol")
 alice.create_repository("birds", relay)

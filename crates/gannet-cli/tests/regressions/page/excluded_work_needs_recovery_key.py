@@ -7,7 +7,7 @@
 --control removes an ordinary writer, without the recovery key, and has the content key.
 """
 
-from harness import *
+from page_driver import *
 
 RECOVERY_FIELD = "document.querySelector('[name=recovery_directory]')"
 root, relay, laptop, tablet, bob = create_devices("laptop", "tablet", "bob")

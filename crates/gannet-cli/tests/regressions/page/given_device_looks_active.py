@@ -4,7 +4,7 @@
 --control reads the members of the repository that the tablet joined itself.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, laptop, tablet = create_devices("laptop", "tablet")
 laptop.create_repository("birds", relay)

@@ -6,7 +6,7 @@
 --deleted deletes the merged file instead. --command uses `restore --at`. --control: they take turns.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, alice, bob = create_devices("alice", "bob")
 alice.create_repository("birds", relay)

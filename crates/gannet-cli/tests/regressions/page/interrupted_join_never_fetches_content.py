@@ -4,7 +4,7 @@
 --control lets the join finish first.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, alice, bob = create_devices("alice", "bob")
 alice.create_repository("birds", relay)

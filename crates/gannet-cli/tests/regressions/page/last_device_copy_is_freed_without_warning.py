@@ -6,7 +6,7 @@
 --command uses `gannet evict`. --control: the author keeps it, so there is no warning.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, alice, bob = create_devices("alice", "bob")
 alice.create_repository("birds", relay)

@@ -4,7 +4,7 @@
 --control reads the members of the repository that had both devices when they were named.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, laptop, tablet = create_devices("laptop", "tablet")
 laptop.create_repository("birds", relay)

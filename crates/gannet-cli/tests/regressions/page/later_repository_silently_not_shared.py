@@ -7,7 +7,7 @@
 --control uses one relay and no removal.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, laptop, tablet = create_devices("laptop", "tablet")
 for name in ("birds", "nests"):

@@ -6,7 +6,7 @@
 --skipped has a file whose name is not UTF-8 instead. --control has an ordinary file that is not sent.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, alice = create_devices("alice")
 alice.create_repository("birds", relay)

@@ -6,7 +6,7 @@
 --upload-limit types into that field. --control types plain numbers.
 """
 
-from harness import *
+from page_driver import *
 
 NO_MEANING = -1
 field, unit_bytes = ("upload_limit", 1000) if has_option("--upload-limit") else ("daily_budget", 1_000_000)

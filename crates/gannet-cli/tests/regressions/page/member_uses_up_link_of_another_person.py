@@ -6,7 +6,7 @@
 --control: the link names her, and adds a repository.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, alice, bob = create_devices("alice", "bob")
 alice.create_repository("birds", relay)

@@ -5,7 +5,7 @@
 --control sets the budget before the tab opens.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, alice = create_devices("alice")
 for name in ("birds", "seals"):

@@ -6,7 +6,7 @@
 --files-only deletes the files and keeps `.gannet`. --control deletes nothing, so there is no such warning.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, alice = create_devices("alice")
 alice.create_repository("birds", relay)

@@ -7,7 +7,7 @@
 --rate-limit checks that the paused repository's upload limit still applies to the relay. Its control does not pause.
 """
 
-from harness import *
+from page_driver import *
 
 LIMIT_BYTES, FILE_BYTES = 20_000, 300_000
 root, relay, alice = create_devices("alice")

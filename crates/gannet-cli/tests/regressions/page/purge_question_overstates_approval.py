@@ -4,7 +4,7 @@
 --control adds that admin with the recovery key, so it is independent.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, alice, bob, carol = create_devices("alice", "bob", "carol")
 recovery_home, recovery_options = create_recovery_key(root)

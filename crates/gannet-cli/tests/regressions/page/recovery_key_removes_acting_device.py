@@ -7,7 +7,7 @@
 --control invites the tablet as an admin, without a link.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, laptop, tablet, spare = create_devices("laptop", "tablet", "spare")
 recovery_home, recovery_options = create_recovery_key(root)

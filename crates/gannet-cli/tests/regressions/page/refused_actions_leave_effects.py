@@ -7,7 +7,7 @@
 --control uses a good directory, or a relay that answers.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, laptop, spare = create_devices("laptop", "spare")
 recovery_home, recovery_options = create_recovery_key(root)

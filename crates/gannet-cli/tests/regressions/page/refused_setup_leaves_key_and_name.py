@@ -5,7 +5,7 @@
 --join uses a used link, which leaves directories and that name. --control is accepted, and leaves all of them.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, alice, bob, carol = create_devices("alice", "bob", "carol")
 alice.create_repository("birds", relay)

@@ -7,7 +7,7 @@ The laptop linked the phone, which itself accepted the invitation to `seals`. --
 --invitation checks that the dialog names Bob's open invitation, which ends. Its control has no invitation.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, alice, laptop, phone = create_devices("alice", "laptop", "phone")
 for name in ("birds", "seals"):

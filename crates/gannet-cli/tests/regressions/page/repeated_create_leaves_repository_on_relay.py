@@ -8,7 +8,7 @@ import concurrent.futures
 import signal
 import time
 
-from harness import *
+from page_driver import *
 
 root, relay, alice, replacement = create_devices("alice", "replacement")
 recovery_home, _ = create_recovery_key(root)

@@ -6,7 +6,7 @@
 The set-up edits another file in between. --history uses the history's control. --control deletes all in two consecutive commits.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, alice = create_devices("alice")
 alice.create_repository("birds", relay)

@@ -7,7 +7,7 @@
 --control has no phone and no invitation.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, alice, laptop, phone = create_devices("alice", "laptop", "phone")
 alice.create_repository("birds", relay)

@@ -4,7 +4,7 @@
 --control corrects one count of each nest.
 """
 
-from harness import *
+from page_driver import *
 
 
 def format_table(*corrections):

@@ -12,7 +12,7 @@ import json
 import subprocess
 import sys
 
-from harness import *
+from page_driver import *
 
 PATH = "nests.shp"
 

@@ -3,7 +3,7 @@
 # Requires: chromium
 """Each function checks one false statement of the page, and its docstring names the control."""
 
-from harness import *
+from page_driver import *
 
 root, relay, alice, bob = create_devices("alice", "bob")
 alice.create_repository("birds", relay)

@@ -4,7 +4,7 @@
 --control saves the new rows as a new file.
 """
 
-from harness import *
+from page_driver import *
 
 
 def generate_rows(seed, row_count):

@@ -5,7 +5,7 @@
 --control: the tablet is another person's, so there is none.
 """
 
-from harness import *
+from page_driver import *
 
 root, relay, alice, bob, tablet = create_devices("alice", "bob", "tablet")
 alice.create_repository("birds", relay)

@@ -1,0 +1,51 @@
+# Bug: store2-4
+# Requires: rsync
+"""PU-1, RE-11: after a restore from a backup that was refreshed after a purge, purged blocks are indexed and never erased.
+
+--control refreshes the backup with rsync --delete.
+"""
+
+import os
+
+from relay_driver import *
+
+root = set_up()
+volumes = [root / "volume-1", root / "volume-2"]
+relay = Relay(root, "relay", "--volume", volumes[0], "--release-grace", "8s")
+recovery = Device(root, "recovery")
+url, (admin,) = create_team(root, relay.url, ["admin"], "--recovery-key", recovery.key)
+admin.write_file("photo.jpg", os.urandom(100_000))
+admin.run("sync")
+kept_bytes = relay.get_metric("block_bytes")
+relay.stop()
+relay.arguments += ["--volume", volumes[1]]
+relay.start()
+for index in range(16):
+    admin.write_file(f"people/{index:02}.dat", os.urandom(3_000_000))
+    admin.run("sync")
+
+
+def back_up_relay():
+    for path in [relay.data, *volumes]:
+        back_up_directory(path, root / "backup" / path.name, *["--delete"] * IS_CONTROL)
+
+
+def measure_pack_bytes():
+    try:
+        return sum(path.stat().st_blocks * 512 for volume in volumes for path in volume.glob("*.pack"))
+    except FileNotFoundError:
+        return 1 << 30
+
+
+back_up_relay()
+admin.run("purge", "people", "--recovery-home", recovery.home)
+admin.run("sync")
+require(wait_until(lambda: measure_pack_bytes() < 200_000, 20), "the relay did not apply the purge")
+back_up_relay()
+relay.stop()
+for path in [relay.data, *volumes]:
+    restore_directory(root / "backup" / path.name, path)
+relay.start("--repair")
+admin.run("sync")
+is_erased = wait_until(lambda: relay.get_metric("block_bytes") == kept_bytes, 12)
+report_result(is_erased, f"block_bytes returns to {kept_bytes}", f"block_bytes is {relay.get_metric('block_bytes')}")

@@ -1,0 +1,24 @@
+# Bug: files5-4
+"""OF-8: a colleague renames a directory and then adds a row. A stale save under the new path drops the row, with no notice.
+
+Nothing has read the update. --control does the rename on the device of the stale save.
+"""
+
+from mount_driver import *
+
+ROWS = "".join(f"plot {index}: {index * 7} nests\n" for index in range(50))
+root = create_root()
+alice, bob = create_team(root, Relay(root), ["alice", "bob"])
+alice.write_file("site/counts.txt", ROWS)
+sync_devices(alice, bob)
+buffer = bob.read_file("site/counts.txt")
+renamer = bob if IS_CONTROL else alice
+(renamer.directory / "site").rename(renamer.directory / "site-4")
+sync_devices(bob, alice, bob)
+alice.write_file("site-4/counts.txt", ROWS + "north cliff\n")
+sync_devices(alice, bob)
+save_by_rename(bob.directory / "site-4/counts.txt", buffer + b"tide table\n")
+sync_devices(bob, alice)
+contents = alice.read_files().values()
+actual = [any(text in content for content in contents) for text in (b"north cliff", b"tide table")]
+report_result(all(actual), "both rows in a file", f"{actual}, notices {bob.get_json('status', expected=None)['notices']}")

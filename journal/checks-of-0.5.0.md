@@ -1,24 +1,148 @@
 # Checks of 0.5.0
 
+Testers who wrote none of the product's code made these checks, on real processes. The [first part](#first-part) preceded object storage, the change feed and the redesign of sites.
+No run has the commits after 72a462bc. Most used earlier builds, on a machine with 4 to 10 runnable threads per core.
+
+## Second part: power loss, transfers and object storage
+
+### Finds
+
+| Bug | Found by | State |
+|---|---|---|
+| [flush13-1](bugs/flush13-1.md): power loss published an old version of another file. Not in 0.4.0 | `--power-loss`, then real Btrfs | Fixed |
+| [saves13-1](bugs/saves13-1.md), [saves13-2](bugs/saves13-2.md): stale saves after received renames dropped rows with no notice. Not in 0.4.0 | `rename_load.py` | Fixed |
+| bucket13-1: a relay that lost its indexes served none of its bucket's content, and a purge left it there | Directed cases | Fixed |
+| bucket13-4: the same after `blocks.sqlite` is put back from an older copy | The same | **Open**, with no script. `--repair` ends it. |
+| bucket13-2: a truncated pack stalled downloads, with 5,800 reads in 24 s | The same | Fixed |
+| bucket13-3: after a kill, `relay flush` took over 25 s seven times, and over 180 s once | `--bucket` | **Not known to be fixed**; see below |
+| [adopt13-1](bugs/adopt13-1.md): an adopted conflict copy publishes a purged file | `safe_verdict_load.py` | **Open** |
+| [hold13-1](bugs/hold13-1.md): beside a hold rule, a killed commit kept a device pending for good | `transfers` | Fixed |
+| [verify13-1](bugs/verify13-1.md), [feed13-1](bugs/feed13-1.md): false reports of damage, and an incomplete list of unheld files | `safe_verdict_load.py` | Fixed |
+| stall13-1: a daemon left an earlier version unsent for 90 s | `transfers --power-loss`, seed 1601 | **Open**, with no script; see below |
+| A policer with loss was slower than on 0.4.0 | Links | Fixed |
+| One `sync` ended by a signal, with no output, just after a pause | `--power-loss`, seed 1001 | **Unexplained**; see below |
+
+**stall13-1.** Seven blocks of a superseded version stayed not held while the daemon was connected, and `status` said so. A `sync` then sent them at once. The offer cursor was past their root and marked as declined,
+so the daemon probably never offers a declined root again. The device had overridden holds, compaction, a pending purge and power losses, and which of them it takes is unknown.
+`transfers` without power loss, which CI runs, has the same check, and passed in 6 of 6 fleets after the fix of hold13-1.
+
+**bucket13-3.** By SeaweedFS's log, a start deletes hundreds of pack numbers that were reserved and never used, and each waits for a lock that the killed process's request holds. The request times out, and its retry waits for it in turn. That cause was not confirmed.
+
+**The signal** came once in about 30,000 commands on simulated disks, and the kernel logged no segmentation fault. The record lacked the signal's number, and now has it.
+It fell in the second in which the shell that had started the run exited, and a stopped process then gets SIGHUP; but the other processes of its group lived on. The simulator's `syncfs` also opens SQLite's files, which could end in SIGBUS.
+Until it is explained, the test of `--power-loss` in `short_run.rs` is ignored, so CI does not run it. Neither does CI run `--bucket`.
+
+### `gannet-check`
+
+It gained the scenario `transfers`, simulated disks, a bucket and upgrades. Fleets had `--steps 10` or 12, and consecutive seeds from the one given.
+With `syncfs` replaced by a call that does nothing, `--power-loss` reported a lost version after 79 commands.
+
+| Build | Scenario and options | Seeds from | Fleets | Kills | Power losses, disk errors | Purges | Result |
+|---|---|---|---|---|---|---|---|
+| 52c917c1 | `transfers`; a third with daemons only | 1, 3, 200 | 32 | 3,565 | | 94 | hold13-1 in 1, and its stall of 90 s in 2 |
+| 47f1c467 | `disks --power-loss` | 300 | 2 | 472 | 228, 74 | | flush13-1 |
+| 47f1c467 | `transfers --power-loss` | 400 | 6 | 1,366 | 697, 253 | 18 | Passed |
+| 47f1c467 | `transfers` beside 0.4.0, and with `--upgrade` | 500, 520 | 5 | 485 | | 14 | verify13-1, on 0.4.0 |
+| 2732ca39 | `transfers --power-loss` and `disks`, with sealed packs on volumes | 600, 620 | 9 | 1,673 | 454, 165 | 12 | Passed |
+| d8a52efb | `transfers --upgrade`, with the change feed | 700 | 4 | 451 | | 12 | Passed |
+| d8a52efb | `disks`, on a relay with 2 connections and 8 MB | 640 | 2 | 293 | | | Passed |
+| e649c367 | `--bucket` with `transfers`, `disks --power-loss`, and `field` from a 0.4.0 relay. 22 lost machines, 447 faulty requests | 800, 820, 840 | 9 | 1,311 | 328, 124 | 12 | bucket13-3 |
+| ab5eed60 | `disks` and `field` with `--power-loss`, after the single flush of a checkout | 900, 950 | 12 | 3,782 | 2,005, 705 | | No violation |
+| ae4cdac2, a development build | `disks --power-loss`, with the new checkout | 1000 | 3 | 531 | 267, 86 | | The signal |
+| ce85d9dc | `disks --power-loss` | 1100 | 8 | 2,068 | 1,003, 346 | | Passed |
+| ce85d9dc | `transfers --upgrade`; `field` beside 0.4.0; `field --bucket` | 1200, 1300, 1400 | 8 | 896 | | 9 | Passed |
+| 72a462bc | `transfers --bucket`; `disks` beside 0.4.0 | 1500, 1700 | 6 | 776 | | 6 | Passed |
+| 72a462bc | `transfers --power-loss` | 1600 | 3 | 582 | 269, 89 | 9 | **stall13-1** |
+
+Five kinds of failure were the check's own, and it was corrected: it took a save during a sync for flushed, reused the inode of a staged file, passed `--json` to `preview`,
+gave a first start only 2 s to reach the bucket, and leaked descriptors, which ended three fleets of seeds 906 to 908 early. The load's step for adoptions did nothing before seed 200. With `--max-connections 2`, three daemons and a mirror do not converge, since none leaves.
+
+### Other checks
+
+| Subject | Inputs | Result |
+|---|---|---|
+| Power loss and failed flushes on ext4 | `differential_fault_sweep.py`: 1,296 faults in 15 commands, half of them with shared flushes; 72 more after the single flush | No loss. 50 differences, below. |
+| Several repositories in one flush | 164 rounds of `sync --all` with 4 repositories and merges, 149 of them killed, then power loss; Btrfs and XFS, both flush modes | Correct |
+| `safe`, the page's verdict and `complete` | `safe_verdict_load.py`: seeds 1 to 60, and 100 to 160 with the change feed. 22,100 steps, 2,384 audited verdicts; 3 seeds in 8 had a node on 0.4.0 | No stale verdict. verify13-1, feed13-1 |
+| Removal | `removal_load.py`: 120 histories before the fix of access12-2, and 210 after | 7 gave access, then none |
+| Stale saves | `rename_load.py`, seeds 1 to 9 | saves13-1, saves13-2 |
+| Tags | 234 exports after random merges, retention, compaction and purges | Identical to the tagged directory, or refused after a purge (2) |
+| Retention's clocks | 70 histories with boots and clock steps | None early with one wrong clock or none (43). See below. |
+| A bucket | 29 directed cases: missing, damaged and truncated packs, lost and restored indexes, logs and volumes, rollbacks, takeovers, purges and rules across a rebuild, a killed move from 0.4.0 | bucket13-1, bucket13-2 |
+| Sites | `site/run.py`, seed 51 with purges, compaction and a mirror, and 52 with two daemons on 0.4.0: 1,589 writes, 86 kills | Passed |
+| Renamed directories | 131 random trees with moves and swaps beside ignored files, edits and links; 134 of 262 syncs met a kill, an error or power loss on Btrfs or ext4 | Nothing lost, leaked or duplicated |
+| Again on ce85d9dc | The cases of bucket13-1 and bucket13-2; a site with one daemon on 0.4.0 (seed 54); seeds 200 to 215 of `safe_verdict_load.py`, with 346 verdicts and 39 adoptions | Passed |
+| Again on 72a462bc | `rename_load.py`, 13 seeds from 3 to 16 | Passed |
+
+The differences of the sweep that were read are needless conflicts, a rename or deletion that a failed flush undid, or a mixture of two correct runs. 0.4.0 has those kinds too, in the three commands that were compared in detail.
+Two kinds occurred only on this build, and lose nothing. A sync that brings a purge is killed just before its journal's flush, runs again, and loses power: the next edit then conflicts with its own copy.
+And three interrupted purges left a concurrent edit in conflict, which did not reproduce.
+
+### Links
+
+27 links of the tester's own, with a small sync, an upload and a download each, on one seed. Ten follow a sync on another network. No file was wrong. Cells are floors of bulk transfers; the first two rows have 2 or 3 seeds.
+
+| Link | 0.4.0 | 52c917c1 | ab5eed60 | Kernel BBR |
+|---|---|---|---|---|
+| A policer with 5% loss | 1.16 to 1.25 | **1.22 to 1.82** | 1.14 to 1.25 | 1.1 |
+| The round trip grows from 40 to 700 ms | 1.6 to 2.2 | 1.8 to 2.1 | **1.2 to 2.2** | 1.4 |
+| 40% loss on the uplink, upload | Over 2.8 | Over 2.8 | **Over 2.8** | Over 2.8 |
+| 30% loss | Over 3 | 1.5 to 2.2 | | Over 3 |
+| UDP died on the previous network, which had the same address and round trip; now 20% loss | 3.1 and more | **2.8 and more**; a small sync took 7.1 s, and 1.1 s on 0.4.0 | | Over 3.3 |
+| The same; now an MTU black hole | 1.2 to 2.0 | 2.0 to 2.1 | | Over 3.9 |
+| The other 21 | | 1.04 to 1.56 | | |
+
+After the longer route, the flow stays at half of the link with no loss and no queue.
+
+### Outcomes that are limits
+
+| Outcome | Why it stands |
+|---|---|
+| If the admin's clock and that of a peer or a second relay both step forward, retention releases early (12 of 27 histories), although the first relay's clock is right. | Two wrong clocks. The slowest remote would be the safer one to believe. |
+| A replaced relay acknowledges pushes for up to 30 s. | Documented. The device sent them again. |
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| 52c917c1, `time_shares.rs` and the page's transfers | As strict |
+| b3675ae0, the generator's datasets | Looser only for the order of one editor's rows, which no page promises |
+| 0f2bd21f, wants and a view of 0.3.0 | An outdated update is now refused instead of added; it still drops no want. Only the set-up of the second changed. |
+| 068ded74, `fault_library.c` | As strict for errors. With shared flushes a kill lands after the `syncfs`, and a flush of over 32 files gets no fault; `gannet-disk` covers both. |
+| 28bd04bd, a7087f96, 7475b822 | Stricter |
+| 5554841d, erasure in a spool | It no longer bounds the freed space, which sealing frees. Erasure is checked as before. |
+| ab5eed60, the directory seeds | Stricter, since the real code runs under faults. **Looser** in that nothing replaces `ResolutionInOpenDatabase`, and no stale save is required to occur. |
+| The relay's egress test, `paged_bytes.rs` | Only the set-up, and the unit of a bound, changed. |
+
+### Not tried
+
+- A relay that lies other than by losing data, a lying neighbour, and a second S3 implementation.
+- A relay under real overload: only small limits were tried.
+- The page in a browser. Only its `status.json` was audited. In the load, `join --adopt` ran only as a reader.
+- Other inputs for invitation links in files (limits-5), and for organizations.
+- Case-folding and FAT file systems, Windows and macOS.
+
+## First part
+
 A tester who wrote none of the product's code made these checks, on real processes and on tmpfs. Most ran on builds from before the last fixes.
 The random drivers were throwaway scripts on the regression harness. Each find became a script with a control.
 
-## Finds
+### Finds
 
 | Bug | Found by | State |
 |---|---|---|
 | [access12-1](bugs/access12-1.md): a concurrent lowering kept a device that a removed one added | Random histories | Fixed |
-| [access12-2](bugs/access12-2.md): the same, if the remover first lowers the device and is lowered itself | Random histories, after that fix | **Open** |
+| [access12-2](bugs/access12-2.md): the same, if the remover first lowers the device and is lowered itself | Random histories, after that fix | Fixed later |
 | [private12-1](bugs/private12-1.md): `evict` deleted a `.gannetignore.local` that 0.4.0 had committed | Commands on an upgraded directory | Fixed |
 | [private12-2](bugs/private12-2.md): an adopted copy without `.gannetignore` sends ignored files | Adoption of imperfect copies | Fixed |
 | [adopt12-1](bugs/adopt12-1.md): an incomplete copy with `.gannet/` deletes files everywhere | The same | Fixed |
 | [unread12-1](bugs/unread12-1.md): a stale save after two renames dropped an unread update | Random file operations | Fixed |
 | [unread12-2](bugs/unread12-2.md): a directory over an unread update deleted it | The same, under a daemon | Fixed |
-| adopt12-2: `clone` into an outdated copy with `.gannet/` publishes its deleted and purged files | The same copies, after the fix of adopt12-1 | **Open at e4697946**, and not in 0.4.0 |
+| adopt12-2: `clone` into an outdated copy with `.gannet/` publishes its deleted and purged files | The same copies, after the fix of adopt12-1 | Open at e4697946, fixed in 59503703, and not in 0.4.0 |
 
 The scripts of the six fixed bugs were run again on a build with the fix.
 
-### adopt12-2
+#### adopt12-2
 
 1. Commit and sync ten files, and copy the directory with its `.gannet/`.
 2. In the original, update one file, delete one and purge one. Add a member, and sync.
@@ -28,7 +152,7 @@ The deleted and the purged file return on both devices, and the outdated one bec
 A directory with the repository's marker is not "occupied", so `clone` attaches it before it has pulled any operation. Since c803b4cd that drops the copied records, while the adoption has nothing to compare with,
 and `IsInitialized` stays set. The cause is from reading the code. Such a directory should be attached after the pull, as any other copy is.
 
-## The promise check
+### The promise check
 
 Each run of `gannet-check` is one fleet with `--steps 10`. A mixed fleet has 0.4.0 on the relay and a device, on the mirror and the admin, or on two devices and the observer.
 
@@ -48,7 +172,7 @@ These passed too, on a build with the faster merge:
 - `text_lines_load.py` twice and `shared_rows_load.py` three times beside 0.4.0.
 - One seed each of `rename_load.py`, `random_file_operations.py --faults` and `purge_load.py`.
 
-## Other inputs
+### Other inputs
 
 | Subject | Inputs | Result |
 |---|---|---|
@@ -63,7 +187,7 @@ These passed too, on a build with the faster merge:
 | Equal content, a rotated log, a large import, `member dismiss` | 1 or 2 cases each; the equal source was edited, deleted or purged | Correct |
 | Adoption | 7 kinds of stale or incomplete copy and command | 3 finds |
 
-### Outcomes that are limits
+#### Outcomes that are limits
 
 | Outcome | Why it stands |
 |---|---|
@@ -76,7 +200,7 @@ These passed too, on a build with the faster merge:
 
 One message is wrong: after a held file is deleted, `status` says that `gannet sync` sends its earlier versions, although the hold still keeps them.
 
-## Changed tests
+### Changed tests
 
 | Change | Verdict |
 |---|---|
@@ -98,7 +222,7 @@ One message is wrong: after a held file is deleted, `status` says that `gannet s
 
 `docs/promises.md` lost no promise, gained six, and each test that it names exists.
 
-## Not tried
+### Not tried then
 
 - Power loss, although fewer flushes make it the largest new risk. Kills on tmpfs lose no cached write.
 - Retention's second clock, the join check and the page.

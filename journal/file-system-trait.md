@@ -34,13 +34,37 @@ and a user's save that is half written when the scan reads it.
 
 ## What it found
 
-`bugs/sim13-1.md` to `sim13-4.md`, in about 6,000 seeds. It also reached `bugs/flush13-1.md`, which had just been seen on Btrfs.
+`bugs/sim13-1.md` to `sim13-5.md`, and the two open violations below, in about 7,500 seeds. So a run of 2,000 seeds fails at seeds 960 and 1167. It also reached `bugs/flush13-1.md`, which had just been seen on Btrfs.
 
 Leads that remain:
 - On FAT with a sender's clock ahead, and once on Windows after a race, a database's own WAL is reported as foreign. Nothing is lost, but updates wait until a program opens and closes the database.
 - A commit that races with the deletion of a file set can publish half of the deletion, until the next commit.
 - Three violations were seen once each and not explained before the seeds changed: a set with parts of two saves, a directory that differed from its tree while SQLite's checkpoint thread still ran, and
   an edit that no user made (before the fix of `flush13-1`).
+
+### sim13-7: On simulated Windows, a stale save of a database dropped a colleague's row (open)
+
+- **Found by** the directory simulation: `gannet-sim --directories --seed 1167 --count 1 --trace`, until the seeds next change. It is the only lost record in about 1,450 seeds.
+- **How it shows.** Merging is off. A program loads `s/d.gpkg` and closes it, an update adds a row, and the program replaces the file with its stale copy and a row of its own. The commit supersedes the update,
+  so the colleague's row is in no current file. It is still in the history. No fault is injected in these steps.
+- **Cause.** Not diagnosed. The oracle may demand more than content can show. The simulated NTFS had also just begun to set the access time at every read, so check that first.
+- **Not fixed.**
+
+### sim13-6: A save after an interrupted update of a file set can mix two versions (open)
+
+- **Found by** the directory simulation: `gannet-sim --directories --seed 960 --count 1 --trace`, until the seeds next change.
+- **How it shows.** Power fails between the renames of `e.dbf` and `e.shp`. Before the next command, a user reads and saves the new `e.dbf`. The update of `e.shp` is then refused, and the commit publishes the edited
+  new `e.dbf` with the old `e.shp`. The new `e.shp` becomes a conflict copy without a `.dbf`. No content is lost, but neither set is one save.
+- **Probable cause,** from the trace alone. Recovery completes a set's remaining renames once any has taken effect. It seems not to have recognized the first rename after the save had replaced that file.
+- **Not fixed.** A scenario of `a checkout | power` followed by `a replace e.dbf` should reproduce it.
+
+## Planted faults
+
+Of 22 faults in the real code, 20 were caught: 16 by seeds below 200, and 4 by scenarios. They were switched on by an environment variable in one build, and not run through `--bin mutations`. The fault
+for `sim13-5` is that bug itself, which seed 436 caught.
+
+**Two that the old model caught are now missed** in about 1,450 seeds: "update an open database through a resolution" and "write a replaced database into an open one". Both need scenarios with an open
+database, which the scenario language cannot express yet. Until the open bugs are fixed, `--bin mutations` can report these two as caught, because it accepts the unrelated violations at those seeds.
 
 ## Wrong guesses
 

@@ -7,7 +7,7 @@ frames are split so that a cut can fall at any message. Each seed switches whole
 **Convergence alone is too weak an oracle.** The digest check repairs almost any mistake by comparing everything again. So the simulation also fails on a restart that has no cause: a digest mismatch
 between parties that never lied. That alone catches three of the deliberate faults, among them the dropped cursor digest.
 
-**Deliberate faults.** `cargo run -p gannet-sim --bin mutations` has 19, and all are caught; those that the simulation checks, within the first 100 seeds.
+**Deliberate faults.** `cargo run -p gannet-sim --bin mutations` had 19 when this was written, and all were caught; those that the simulation checks, within the first 100 seeds. For the working directory's, see `file-system-trait.md`.
 
 | Bug | Found by | Fix |
 |---|---|---|

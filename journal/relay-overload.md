@@ -96,8 +96,8 @@ By these unit costs 16 cores suffice, and would be full at about twice that flee
 
 ## What remains
 
-- A full **incoming** link. Pushes then queue behind uploads at the provider. Pacing the requests would be the counterpart of the limit.
+[The tenfold storm](tenfold-storm.md) has the later work: the incoming link, a strict budget for requests, refusals, and measurements in place of the extrapolations above.
+
 - TCP senders take turns, but their losses do not count, so a fleet on TCP alone never triggers the limit.
 - A push behind a long pull on the same connection has its acknowledgement wait for that pull's turn.
-- Beyond what small syncs alone can take, nothing is refused until the connection limit.
 - The link's turns are per connection, so one key can have up to 64.

@@ -39,6 +39,5 @@ A relay and a mirror of 0.4.0 and of this build, in each order, copied 50 reposi
 - `Differences` holds 32,768 fingerprints. With more repositories, of which several hundred have changed, the rest get exchanges.
 - A followed relay of 0.4.0 builds its member index at the first summary, which took 3 s for 40,000 repositories.
 - Each repository still costs two block jobs after the comparison.
-- When one relay of a pair falls silent during an upload, the other still waits `UPLOAD_FAILOVER_TIMEOUT`, 10 s. The block engine sees only its own messages, which a narrow link spaces seconds apart.
-  The driver should tell it when the transport has been unanswered for two round trips, as `driver/turns.rs` does for operations.
-- A refill at 80 ms is still one UDP window of 8 MiB per round trip.
+- An upload now [fails over](tenfold-storm.md#failover) in about 2 s over UDP, and still in 10 s over TCP.
+- A refill at 80 ms is still one UDP window, now of 32 MiB, per round trip.

@@ -37,3 +37,5 @@ With seed 4703, `device 41 in repository 146 lacks media/REC_000149.wav` after v
 With 42 daemons on another machine, neither appeared, with or without the streamed manifests.
 
 The pattern suggests a limit on the relay's whole link. `ac10de74`, which came later, stops the relay from taking cut links for a full link.
+**That is not confirmed.** Seeds 4701 and 4703 were repeated at `4a206a7c`, which has it. Both reached a timeout of 175 s before they wrote a record, where the six runs above took 125 to 169 s.
+Their host was contended, and the phase that they were in is not known. So the regression and the violations are open. Repeat both seeds with a longer timeout, and keep the logs.

@@ -9,3 +9,5 @@
 **Fix.** None yet.
 
 **Test.** `crates/gannet-cli/tests/regressions/custody/restored_conflict_copy_is_reported_as_disk_damage.py`
+
+Since the change feed it depends on a race: its two cases showed it in 28 and 25 of 30 runs.

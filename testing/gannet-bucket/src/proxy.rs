@@ -41,6 +41,8 @@ pub enum Fault {
     TruncatedBody,
     /// One bit of a downloaded object is flipped.
     CorruptBody,
+    /// Every byte of a downloaded object is changed, so that no other range of it is intact either.
+    GarbledBody,
     /// The request takes effect, and the answer is 500.
     FailureAfterEffect,
     /// The request takes effect, and the connection closes.
@@ -239,6 +241,7 @@ async fn handle_request(
         Some(Fault::FailureAfterEffect) => return build_error(500, "InternalError"),
         Some(Fault::LostResponse) => return Err(io::ErrorKind::ConnectionReset.into()),
         Some(Fault::CorruptBody) if is_download && !content.is_empty() => content[middle] ^= 1,
+        Some(Fault::GarbledBody) if is_download => content.iter_mut().for_each(|byte| *byte ^= 1),
         Some(Fault::TruncatedBody) if !content.is_empty() => {
             content.truncate(middle);
             error = Some(io::ErrorKind::ConnectionReset.into());

@@ -24,7 +24,7 @@ fn failing_wrong_or_emptied_bucket_delays_reads_and_loses_nothing() {
         (Some(Fault::Disconnection), "failed"),
         (Some(Fault::ExpiredCredentials), "ExpiredToken"),
         (Some(Fault::MissingBucket), "NoSuchBucket"),
-        (Some(Fault::CorruptBody), "damaged"),
+        (Some(Fault::GarbledBody), "damaged"),
         (None, "is not the store"),
     ];
     for (seed, (fault, expected)) in (1..).zip(faults) {

@@ -304,6 +304,8 @@ fn received_rename_moves_a_file_unless_it_is_open_or_has_another_name() {
             generate_bytes(seed, 100 + 9000 * seed as usize),
         );
     }
+    // Without it the directory would move whole, by one rename.
+    alice.write_file("old/stays", "unmoved");
     sync_all(&[alice, bob]);
     let identify_files = |directory: &str| {
         names.map(|name| {
@@ -319,6 +321,8 @@ fn received_rename_moves_a_file_unless_it_is_open_or_has_another_name() {
     )
     .unwrap();
     fs::rename(alice.directory.join("old"), alice.directory.join("new")).unwrap();
+    alice.remove_file("new/stays");
+    alice.write_file("old/stays", "unmoved");
     alice.write_file("other", alice.read_file("new/blocks").unwrap());
     sync_all(&[alice, bob]);
     assert!(bob.read_files() == alice.read_files());

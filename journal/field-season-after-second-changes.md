@@ -39,3 +39,16 @@ With 42 daemons on another machine, neither appeared, with or without the stream
 The pattern suggests a limit on the relay's whole link. `ac10de74`, which came later, stops the relay from taking cut links for a full link.
 **That is not confirmed.** Seeds 4701 and 4703 were repeated at `4a206a7c`, which has it. Both reached a timeout of 175 s before they wrote a record, where the six runs above took 125 to 169 s.
 Their host was contended, and the phase that they were in is not known. So the regression and the violations are open. Repeat both seeds with a longer timeout, and keep the logs.
+
+## Repeated at `42ab4277`
+
+The same command, without LTO and with a longer timeout. The earlier commit was not run again.
+
+| Seed | Valid timings (peak stolen time) | Violations | Within the goal | Office media floors, p50; p90 | Office work floors p50 |
+|---|---|---|---|---|---|
+| 4703 | No (30%) | 0 | 43% | 1.76; 13.7 | 6.52 |
+| 4701 | No (21%) | 0 | 49% | 6.45; 28.3 | 4.93 |
+| 4703 | Yes (1.4%) | 0 | 44% | 1.62; 16.6 | 3.20 |
+
+**The media regression remains,** so `ac10de74` did not end it. Two clean runs of seed 4703 do not show that the violations are fixed, since their cause is unknown.
+The relay's limit on requested uploads (`e649c367`) is the first commit to bisect.

@@ -16,3 +16,18 @@ The cause is inferred: a commit of many files calls `syncfs`, which waits for ev
 was seen in `sync_inodes_sb`. The suite needs a disk that other work does not saturate.
 
 The test of growing files was not repeated on FUSE.
+
+## Before release 0.5.0
+
+| Test | Cause | Change |
+|---|---|---|
+| `failed_fsync_in_merge_ends_conflict.py`, `stale_journal_installs_another_staged_file.py` | They inject a fault into a file's fsync. On an idle machine files share a `syncfs`, and get none. Every run on a busy machine passed. | The fault library counts the call that then reports a file's errors. |
+| `failing_wrong_or_emptied_bucket_delays_reads_and_loses_nothing`, 1 of 11 runs | It required a sync to fail while one bit of each download was flipped. A second read has another range, and can be intact. | Every byte is changed. |
+| `received_rename_moves_a_file_unless_it_is_open_or_has_another_name`, always | Its directory now moves by one rename, with the open and the linked file. | One file stays, so that the others move singly. |
+| [leave10-2](bugs/leave10-2.md) | The open bug became a race. | It is listed as intermittent. |
+
+An independent review accepted these, and named two gaps. No directed test has wrong bytes that differ between two reads of a bucket.
+And none moves a whole directory that has a file open for reading, an outside hard link or an open database.
+
+The whole script still takes about 30 minutes, against a goal of 15. Its builds take 12 and the process tests 4.5, and the regression scripts 6 on idle cores. Running the suites side by side was not adopted:
+it saves at most the shorter ones' time, and these failures show what a change of load does.

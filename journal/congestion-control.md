@@ -115,7 +115,7 @@ The drops behind a relay's link did not return to 13%. Every variant that lowere
 | The share ends at 15% of loss, over a longer average | 19% | 3.2 |
 | That bound grows with the queue's depth, from 10%; from 15% | 20%; 20% | 2.6; 1.9 |
 
-A relay that knows its capacity avoids the conflict, because it [schedules its outgoing link](../docs/connections.md#scheduling). No run of the load generator has compared the two controllers on a saturated link.
+A relay that knows its capacity avoids the conflict, because it [schedules its outgoing link](../docs/specification/connections.md#scheduling). No run of the load generator has compared the two controllers on a saturated link.
 
 ## Wrong guesses
 

@@ -8,7 +8,7 @@ Relays served such a device, and its writes were visible, until an admin synced.
 
 ## The rule
 
-[The protocol](../docs/protocol.md#removals) states it. `Membership::decide` computes it, so relays, peers, the tree and key sharing all use one result.
+[The protocol](../docs/specification/protocol.md#removals) states it. `Membership::decide` computes it, so relays, peers, the tree and key sharing all use one result.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|

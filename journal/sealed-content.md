@@ -3,7 +3,7 @@
 **Problem.** A relay kept all blocks in open packs of 1 GiB that repositories share. Erasing one file scanned the whole index, a lost index was rebuilt by hashing every byte,
 eight disks took no more than one, and nothing could move to a bucket.
 
-**Decision.** The open packs are a spool. `gannet-sealer` moves blocks into packs of one repository, on the volumes or in a bucket (`docs/sealed-packs.md`).
+**Decision.** The open packs are a spool. `gannet-sealer` moves blocks into packs of one repository, on the volumes or in a bucket (`docs/specification/sealed-packs.md`).
 
 All times are single runs on a virtual machine of 32 cores at a load average of 70 to 190, on four reserved cores unless stated. Its first touch of a page varies tenfold in cost, so counts are reliable and times are not.
 

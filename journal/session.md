@@ -18,7 +18,7 @@ skipped something wrongly. The usual sync therefore carries no `Tips` and no `Ac
 **A checksum for `Done`, not the hash of the heads.** The initiator must compute the digest of the *responder's* set while commits
 and other sessions write to its store. Heads of a subset need a second head computation. Rerunning until the store is quiet starves
 a mirror. A sum of ids lets it subtract the concurrent additions. The sum is weaker against a colluding member, and
-`docs/protocol.md` states how.
+`docs/specification/protocol.md` states how.
 
 **A revoked key's push is its own exchange.** The first idea was to accept a normal exchange and ignore foreign segments. With no
 tips disclosed, the device would then upload every foreign log before its own.

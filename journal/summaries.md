@@ -71,7 +71,7 @@ What remains is linear: each repository's state is loaded before the first packe
 ### A third round trip for the downloads
 
 `unchanged-repositories.toml` had its worst samples where a download exceeded the 11 packets that an unmeasured shared link gets. The first answer could have measured the link,
-but [split tails](../docs/transport.md#udp-sending-rules) had made its packets smaller than the 500 bytes that counted as a pair. Pairs now count from 300 bytes.
+but [split tails](../docs/specification/transport.md#udp-sending-rules) had made its packets smaller than the 500 bytes that counted as a pair. Pairs now count from 300 bytes.
 Seed 27 on idle cores, simulated devices, one run each: floors at the median, p90 and worst, and the share within 1.5.
 
 | Smallest pair | 22 kbit/s | Four devices on 128 kbit/s |

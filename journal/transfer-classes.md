@@ -2,7 +2,7 @@
 
 **Problem.** Content moved smallest first, and a request that was sent could not be overtaken. A 4.5 MB report waited behind
 every smaller photograph, a save waited for the requests already out, media could spend a whole budget, and a file that
-changed faster than the link never arrived. [The manual](../docs/transfers.md) has the order, and [blocks.md](../docs/blocks.md#classes) the protocol.
+changed faster than the link never arrived. [The manual](../docs/transfers.md) has the order, and [blocks.md](../docs/specification/blocks.md#classes) the protocol.
 
 ## Options
 

@@ -1,4 +1,4 @@
-//! The order in which content is transferred. `docs/blocks.md` describes the classes.
+//! The order in which content is transferred. `docs/specification/blocks.md` describes the classes.
 
 use std::ops::RangeInclusive;
 

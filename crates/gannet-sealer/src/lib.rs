@@ -1,6 +1,6 @@
 //! Moves a relay's blocks from its spool into sealed packs, on its volumes or in a bucket, and reads them from there.
 //!
-//! `docs/sealed-packs.md` describes the behavior, and `journal/sealed-content.md` the choices.
+//! `docs/specification/sealed-packs.md` describes the behavior, and `journal/sealed-content.md` the choices.
 
 mod cache;
 mod directory;

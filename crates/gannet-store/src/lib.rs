@@ -1,4 +1,4 @@
-//! Durable segments, checkpoints and blocks. `docs/storage.md` has the formats and the write ordering.
+//! Durable segments, checkpoints and blocks. `docs/specification/storage.md` has the formats and the write ordering.
 
 pub mod blocks;
 mod error;

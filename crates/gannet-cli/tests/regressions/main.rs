@@ -199,17 +199,14 @@ fn check_open_bugs() -> Result<(), Failed> {
         assert!(case_count >= expected_count, "{} lacks a case", bug.id);
     }
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let readme = fs::read_to_string(root.join("README.md"))?;
-    let (_, known_issues) = readme
-        .split_once("## Known issues")
-        .ok_or("no such section")?;
+    let known_issues = fs::read_to_string(root.join("docs/known-issues.md"))?;
     let rows = known_issues
         .lines()
         .filter_map(|row| row.strip_prefix("| "));
     let mut described_ids = Vec::from_iter(rows.filter_map(|row| row.split(' ').next()));
     described_ids.retain(|id| *id != "Id");
     let open_ids = Vec::from_iter(list_open_bugs().iter().map(|bug| bug.id));
-    assert_eq!(described_ids, open_ids, "the README's known issues differ");
+    assert_eq!(described_ids, open_ids, "docs/known-issues.md differs");
     for Case { bug_id, .. } in cases {
         let has_entry = root.join(format!("journal/bugs/{bug_id}.md")).exists();
         assert!(

@@ -1,4 +1,4 @@
-//! A version as its difference from an earlier one. `docs/deltas.md` specifies the format.
+//! A version as its difference from an earlier one. `docs/specification/deltas.md` specifies the format.
 //!
 //! A chain of deltas is never applied one by one. Its instructions are composed into one piece
 //! table over data blocks and literals, so reading costs the file's size plus the chain's.

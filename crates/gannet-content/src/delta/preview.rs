@@ -1,4 +1,4 @@
-//! A small image in the tree of a photograph. `docs/deltas.md` specifies the format.
+//! A small image in the tree of a photograph. `docs/specification/deltas.md` specifies the format.
 //!
 //! The root is a delta that copies its whole base, and the preview is an attachment that it does not read.
 //! So every release reads the file, and a purge, a compaction and a bundle treat the preview as one of its blocks.

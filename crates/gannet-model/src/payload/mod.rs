@@ -1,4 +1,4 @@
-//! The plaintext of a changes operation. `docs/encryption.md` specifies the format.
+//! The plaintext of a changes operation. `docs/specification/encryption.md` specifies the format.
 
 mod batch;
 

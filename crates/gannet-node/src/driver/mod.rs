@@ -2,7 +2,7 @@
 //!
 //! A [`Node`] is the local device or relay. A [`Server`] answers the connections that it accepts, a
 //! [`Remote`] keeps one outgoing connection synced, and a [`RemoteSet`] tells when a sync with several is finished.
-//! `docs/connections.md` describes the framing, the timeouts and the scheduling.
+//! `docs/specification/connections.md` describes the framing, the timeouts and the scheduling.
 
 mod accounting;
 mod admission;

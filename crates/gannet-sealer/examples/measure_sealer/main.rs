@@ -1,4 +1,4 @@
-//! Measures sealed content at scale. `docs/sealed-packs.md` has the commands and the results.
+//! Measures sealed content at scale. `docs/specification/sealed-packs.md` has the commands and the results.
 
 mod index;
 mod ingest;

@@ -1,5 +1,5 @@
 //! The state of block transfer. It shares the block index's file, so that one transaction covers
-//! both and a restored backup holds both as of one moment. `docs/blocks.md` describes it.
+//! both and a restored backup holds both as of one moment. `docs/specification/blocks.md` describes it.
 
 pub(crate) mod consumers;
 pub(crate) mod digests;

@@ -3,7 +3,7 @@
 //! One [`Engine`] serves all connections of a process. It fetches wanted and offered roots from
 //! every connected holder, serves requests, and offers complete roots to remotes that have not
 //! acknowledged them. Time is passed in as the duration since the Unix epoch. Storage is reached
-//! only through [`Job`]s, which the caller runs on any thread. `docs/blocks.md` has the protocol.
+//! only through [`Job`]s, which the caller runs on any thread. `docs/specification/blocks.md` has the protocol.
 
 mod engine;
 mod job;

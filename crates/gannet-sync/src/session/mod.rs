@@ -1,7 +1,7 @@
 //! The sync session: two state machines with no I/O that make two replicas hold the same operations.
 //!
 //! One connection carries one [`Initiator`] and one [`Responder`]. Each repository is synced by an
-//! *exchange* on its own channel. `docs/protocol.md` specifies the messages.
+//! *exchange* on its own channel. `docs/specification/protocol.md` specifies the messages.
 //!
 //! A driver repeats four steps in any order, through the [`Session`] trait: it passes in received
 //! frames, sends the frames that it polls, submits the writes that it polls, and reports their outcomes.

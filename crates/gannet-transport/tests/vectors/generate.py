@@ -1,4 +1,4 @@
-"""Prints transport.txt from the specification in docs/transport.md, with no code of Gannet.
+"""Prints transport.txt from the specification in docs/specification/transport.md, with no code of Gannet.
 
 Usage: pip install blake3 cryptography && python3 generate.py > transport.txt
 """

@@ -1,4 +1,4 @@
-//! The layout of a bundle file. `docs/bundles.md` specifies it.
+//! The layout of a bundle file. `docs/specification/bundles.md` specifies it.
 
 use std::{
     fs::File,

@@ -1,6 +1,6 @@
 # Bug: storage9-3
 # Requires: GANNET_0_3_0
-"""docs/storage.md: `verify` finds an invalid version beside a running daemon, whose next syncs do not commit the working file again.
+"""docs/specification/storage.md: `verify` finds an invalid version beside a running daemon, whose next syncs do not commit the working file again.
 
 With --control, `verify` runs before the daemon starts.
 """

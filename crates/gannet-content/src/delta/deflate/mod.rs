@@ -1,4 +1,4 @@
-//! Deltas of files that their application compresses, such as workbooks. `docs/deltas.md` specifies the format.
+//! Deltas of files that their application compresses, such as workbooks. `docs/specification/deltas.md` specifies the format.
 //!
 //! A *token delta* is a zstd patch between the token forms, or the text forms, of two versions.
 //! Its chain ends in an ordinary version.

@@ -12,7 +12,7 @@ No run has the commits after 72a462bc. Most used earlier builds, on a machine wi
 | [flush13-1](bugs/flush13-1.md): power loss published an old version of another file. Not in 0.4.0 | `--power-loss`, then real Btrfs | Fixed |
 | [saves13-1](bugs/saves13-1.md), [saves13-2](bugs/saves13-2.md): stale saves after received renames dropped rows with no notice. Not in 0.4.0 | `rename_load.py` | Fixed |
 | bucket13-1: a relay that lost its indexes served none of its bucket's content, and a purge left it there | Directed cases | Fixed |
-| bucket13-4: the same after `blocks.sqlite` is put back from an older copy | The same | **Open**, with no script. `--repair` ends it. |
+| [bucket13-4](bugs/bucket13-4.md): the same after `blocks.sqlite` is put back from an older copy | The same | Fixed |
 | bucket13-2: a truncated pack stalled downloads, with 5,800 reads in 24 s | The same | Fixed |
 | bucket13-3: after a kill, `relay flush` took over 25 s seven times, and over 180 s once | `--bucket` | Addressed, and not timed again; see below |
 | [adopt13-1](bugs/adopt13-1.md): an adopted conflict copy publishes a purged file | `safe_verdict_load.py` | **Open** |

@@ -88,8 +88,6 @@ moto 5.2.1 passed the same storage test, and a relay started against it over HTT
 
 ## Remaining work
 
-- **Open bug.** If only `blocks.sqlite` is put back from an older copy, beside the current `bucket.state`, no rebuild starts. The relay serves none of the content that was sealed since, and a purge leaves that content in the bucket.
-  Keep the catalog's generation in the block index too, and compare it in `Bucket::check_stores`. `--repair` or deleting the index starts a rebuild.
 - **Unexplained.** In a storm with 20 million operations the local packs helped to fill a disk with 24 GB free, and at about that time the relay's throughput collapsed while its cores idled.
   The local round stops only at 256 MiB above the reserve, and never gives its space back. It should start only with room for the whole copy, and delete the copy when space runs out. The collapse has no known cause.
 - A rebuild re-indexes the purged blocks of a pack that is not rewritten yet. It relies on applying the releases again before it serves.

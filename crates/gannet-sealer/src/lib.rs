@@ -223,6 +223,13 @@ impl Sealer {
         (self.0).reconcile_packs(BUCKET_VOLUME, repository, packs)
     }
 
+    /// Records that [`Self::load_repository`] has succeeded for every repository of the catalog.
+    pub fn finish_rebuild(&self) -> Result<(), SealError> {
+        self.0.store.mark_volume_loaded(BUCKET_VOLUME)?;
+        self.0.record_generation()?;
+        Ok(self.0.get_catalog()?.finish_rebuild()?)
+    }
+
     /// Makes the index agree with the sealed packs on the volumes, unless it has since the last one came online.
     /// Only then does a missing row mean that nothing needs a block.
     pub fn reconcile_volumes(&self) -> Result<(), SealError> {
@@ -271,6 +278,21 @@ impl Shared {
 
     fn is_rebuilding(&self) -> bool {
         (self.options.catalog.as_ref()).is_some_and(|catalog| catalog.is_rebuilding())
+    }
+
+    /// Writes the catalog's generation to the index and then to the state file, which exposes an older copy of the index.
+    fn record_generation(&self) -> Result<(), SealError> {
+        let Some(catalog) = &self.options.catalog else {
+            return Ok(());
+        };
+        let generation = catalog.get_generation();
+        if self.store.get_bucket_generation()? != generation {
+            self.store.set_bucket_generation(generation)?;
+        }
+        if catalog.get_indexed_generation() != generation {
+            catalog.set_indexed_generation(generation)?;
+        }
+        Ok(())
     }
 
     fn get_location(&self, volume: i64) -> Result<Arc<dyn PackLocation>, SealError> {

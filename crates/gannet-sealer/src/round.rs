@@ -46,6 +46,10 @@ impl Shared {
         if let Some(plan) = report.record(plan) {
             let result = self.run_tasks(&plan, &mut report);
             report.record(result);
+            // A full disk must not prevent the steps that free it, and the next round repeats this.
+            if let Err(error) = self.record_generation() {
+                tracing::warn!(%error, "cannot record the catalog's generation in the block index");
+            }
             report.record(self.store.free_released_records());
             let result = self.delete_empty_packs(&plan.unfinished, &mut report);
             report.record(result);

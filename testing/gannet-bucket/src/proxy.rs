@@ -43,6 +43,8 @@ pub enum Fault {
     CorruptBody,
     /// Every byte of a downloaded object is changed, so that no other range of it is intact either.
     GarbledBody,
+    /// A downloaded object is replaced by bytes that differ in each response.
+    RandomBody,
     /// The request takes effect, and the answer is 500.
     FailureAfterEffect,
     /// The request takes effect, and the connection closes.
@@ -242,6 +244,10 @@ async fn handle_request(
         Some(Fault::LostResponse) => return Err(io::ErrorKind::ConnectionReset.into()),
         Some(Fault::CorruptBody) if is_download && !content.is_empty() => content[middle] ^= 1,
         Some(Fault::GarbledBody) if is_download => content.iter_mut().for_each(|byte| *byte ^= 1),
+        Some(Fault::RandomBody) if is_download => {
+            let seed = settings.lock().counts.fault_count;
+            StdRng::seed_from_u64(seed).fill(&mut content[..]);
+        }
         Some(Fault::TruncatedBody) if !content.is_empty() => {
             content.truncate(middle);
             error = Some(io::ErrorKind::ConnectionReset.into());

@@ -94,20 +94,33 @@ impl Catalog {
 
     /// Records that the local indexes may lack packs.
     pub fn begin_rebuild(&self) -> Result<(), PackError> {
-        self.set_rebuilding(true)
+        self.update_local_state(|local| local.is_rebuilding = true)
     }
 
     /// Records that the local indexes agree with the catalog.
     pub fn finish_rebuild(&self) -> Result<(), PackError> {
-        self.set_rebuilding(false)
+        self.update_local_state(|local| local.is_rebuilding = false)
     }
 
-    fn set_rebuilding(&self, is_rebuilding: bool) -> Result<(), PackError> {
+    /// Returns the generation of the last head that this owner has written.
+    pub fn get_generation(&self) -> u64 {
+        self.local.lock().generation
+    }
+
+    /// Returns the value of the last [`Self::set_indexed_generation`]. An index with a lower one is an older copy.
+    pub fn get_indexed_generation(&self) -> u64 {
+        self.local.lock().indexed_generation
+    }
+
+    /// Records that the index of content has durably recorded `generation`.
+    pub fn set_indexed_generation(&self, generation: u64) -> Result<(), PackError> {
+        self.update_local_state(|local| local.indexed_generation = generation)
+    }
+
+    fn update_local_state(&self, update: impl FnOnce(&mut LocalState)) -> Result<(), PackError> {
         let mut local = self.local.lock();
-        let changed = LocalState {
-            is_rebuilding,
-            ..*local
-        };
+        let mut changed = *local;
+        update(&mut changed);
         changed.save(&self.state_path, &self.secret)?;
         *local = changed;
         Ok(())

@@ -21,6 +21,8 @@ pub(super) struct LocalState {
     pub generation: u64,
     /// Whether the catalog may list packs that the owner has not indexed.
     pub is_rebuilding: bool,
+    /// The generation that the owner's index of content is known to have recorded.
+    pub indexed_generation: u64,
 }
 
 impl LocalState {
@@ -32,6 +34,7 @@ impl LocalState {
                 owner: generate_random(),
                 generation: 0,
                 is_rebuilding: true,
+                indexed_generation: 0,
             }),
             result => {
                 let content = result.map_err(describe_failure("read", path))?;
@@ -57,6 +60,7 @@ impl Encoded for LocalState {
         writer.write_raw([self.catalog_id, self.owner].as_flattened());
         writer.write_varint(self.generation);
         writer.write_u8(self.is_rebuilding.into());
+        writer.write_varint(self.indexed_generation);
     }
 
     fn read(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -65,6 +69,7 @@ impl Encoded for LocalState {
             owner: reader.read_array()?,
             generation: reader.read_varint()?,
             is_rebuilding: reader.read_bool("rebuild flag")?,
+            indexed_generation: reader.read_varint()?,
         })
     }
 }

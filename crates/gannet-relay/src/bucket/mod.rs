@@ -102,8 +102,20 @@ impl Bucket {
         is_repaired: bool,
     ) -> Result<bool, RelayError> {
         let is_empty = history.get_change_counter()? == 0;
-        if is_repaired || is_empty || !blocks.is_volume_loaded(BUCKET_VOLUME)? {
+        let is_loaded = blocks.is_volume_loaded(BUCKET_VOLUME)?;
+        let (actual, expected) = (
+            blocks.get_bucket_generation()?,
+            self.catalog.get_indexed_generation(),
+        );
+        if is_repaired || is_empty || !is_loaded || actual < expected {
             self.catalog.begin_rebuild()?;
+        }
+        if is_loaded && actual < expected && !is_repaired {
+            tracing::warn!(
+                "the block index has generation {actual} of the bucket's catalog, expected {expected}; reading the spool and the bucket's packs again"
+            );
+            // Sealing has emptied and reused the spool's files since.
+            blocks.rescan_packs()?;
         }
         let is_in_bucket = |(_, volume, _): &(_, i64, _)| *volume == BUCKET_VOLUME;
         if self.catalog.is_rebuilding() && blocks.list_sealed_usage()?.iter().any(is_in_bucket) {

@@ -206,10 +206,7 @@ impl Rebuild {
             }
         });
         let is_complete = self.queue.state.lock().is_complete();
-        let finish = || {
-            self.eraser.blocks.mark_volume_loaded(BUCKET_VOLUME)?;
-            Ok(catalog.finish_rebuild()?)
-        };
+        let finish = || Ok(self.eraser.sealer.finish_rebuild()?);
         if is_complete && self.repeat_until_success(finish) {
             self.queue.complete_job(Job::Finish, BTreeMap::new());
             tracing::info!(elapsed = ?start_time.elapsed(), "all repositories in the bucket are served");

@@ -118,7 +118,7 @@ impl Content {
             catalog.connect()?;
             if catalog.is_rebuilding() {
                 sealer.load_repository(&REPOSITORY, &catalog.list_packs(&REPOSITORY)?)?;
-                catalog.finish_rebuild()?;
+                sealer.finish_rebuild()?;
             }
         }
         Ok(Self { store, sealer })

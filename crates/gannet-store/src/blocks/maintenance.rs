@@ -135,6 +135,11 @@ impl BlockStore {
         Ok(report)
     }
 
+    /// As [`Self::repair`], for an intact index that is older than the packs.
+    pub fn rescan_packs(&self) -> Result<(), StoreError> {
+        self.reconcile_index(&mut BlockRepairReport::default())
+    }
+
     fn reconcile_index(&self, report: &mut BlockRepairReport) -> Result<(), StoreError> {
         self.register_default_volume()?;
         self.0.volume_generation.fetch_add(1, SeqCst);

@@ -65,6 +65,7 @@ const SCHEMA: Schema = Schema {
         Migration::Sql(transfer::consumers::CONSUMER_UPGRADE),
         Migration::Sql(transfer::wants::REPAIR_UPGRADE),
         Migration::Sql(transfer::orphans::ORPHAN_UPGRADE),
+        Migration::Sql(sealed::GENERATION_UPGRADE),
     ],
     is_durable: true,
 };
@@ -459,6 +460,7 @@ fn open_exclusive_index(path: &Path) -> Result<Database, DatabaseError> {
                 dropped::VERSION_5_UPGRADE,
                 dropped::VERSION_6_UPGRADE,
                 sealed::SEALED_UPGRADE,
+                sealed::GENERATION_UPGRADE,
                 transfer::consumers::CONSUMER_UPGRADE,
             ];
             let statements = (statements.concat())

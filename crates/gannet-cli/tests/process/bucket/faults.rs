@@ -56,6 +56,47 @@ fn failing_wrong_or_emptied_bucket_delays_reads_and_loses_nothing() {
     });
 }
 
+/// The catalog stays readable, so only the difference between the answers shows that the packs may be intact.
+#[test]
+fn different_wrong_bytes_in_each_read_are_no_loss_for_a_download_or_a_purge() {
+    let Some(fixture) = Fixture::start() else {
+        return;
+    };
+    let proxy = &fixture.bucket.proxy;
+    let mut relay = fixture.start_relay("relay", &["--release-grace", "1s"]);
+    let [alice, bob] = fixture.environment.create_team(&relay, ["alice", "bob"]);
+    alice.write_file("secret.bin", generate_bytes(1, 300_000));
+    alice.commit();
+    alice.run_ok(&["sync"]);
+    let samples = sample_packs(&relay);
+    save_files(&alice, 2);
+    alice.run_ok(&["sync"]);
+    flush_spool(&relay);
+    let objects = fixture.bucket.server.open_storage("relay").list("packs");
+    let pack = (objects.unwrap().into_iter()).find(|object| object.length > 1_000_000);
+    let key = pack.unwrap().key;
+    proxy.set_rule(move |request| request.path.ends_with(&key).then_some(Fault::RandomBody));
+
+    bob.run(&["sync", "--timeout", "3"]).assert_status(3);
+    (relay.get_process()).wait_for_log("returned different wrong bytes");
+    alice.run_ok(&["purge", "secret.bin"]);
+    alice.run_ok(&["sync"]);
+    relay.get_process().wait_for_log("cannot seal");
+    assert!(fixture.contains_sample(&samples));
+    assert_eq!(relay.read_metric("damaged_blocks_total"), 0);
+
+    let received_bytes = relay.read_metric("received_block_bytes_total");
+    proxy.set_fault(None);
+    flush_spool(&relay);
+    assert!(!fixture.contains_sample(&samples));
+    run_until_complete(&bob, &["sync"]);
+    assert_converged(&[&alice, &bob]);
+    assert_eq!(
+        relay.read_metric("received_block_bytes_total"),
+        received_bytes
+    );
+}
+
 #[test]
 fn flush_during_an_outage_is_incomplete_and_a_lost_bucket_can_be_replaced() {
     let Some(fixture) = Fixture::start() else {

@@ -194,6 +194,58 @@ fn lost_index_or_log_is_restored_from_the_bucket() {
     }
 }
 
+/// The older index names spooled blocks that were sealed since, in a spool file that has other blocks now.
+#[test]
+fn older_block_index_serves_and_purges_what_was_stored_since() {
+    let Some(fixture) = Fixture::start() else {
+        return;
+    };
+    let mut relay = fixture.start_relay("relay", &["--release-grace", "1s"]);
+    let [alice, bob] = fixture.environment.create_team(&relay, ["alice", "bob"]);
+    let push_files = |seed| {
+        save_files(&alice, seed);
+        alice.run_ok(&["sync"]);
+    };
+    push_files(1);
+    flush_spool(&relay);
+    push_files(2);
+    relay.stop();
+    let index_files = |relay: &Relay| {
+        let paths = list_files(&relay.data_directory).into_iter();
+        Vec::from_iter(paths.filter(|path| path.to_string_lossy().contains("blocks.sqlite")))
+    };
+    let read_file = |path| (fs::read(&path).unwrap(), path);
+    let backup = Vec::from_iter(index_files(&relay).into_iter().map(read_file));
+    relay.restart();
+    flush_spool(&relay);
+    alice.write_file("secret.bin", generate_bytes(1, 300_000));
+    alice.commit();
+    alice.run_ok(&["sync"]);
+    let samples = sample_packs(&relay);
+    push_files(3);
+    flush_spool(&relay);
+    push_files(4);
+    relay.stop();
+    (index_files(&relay).iter()).for_each(|path| fs::remove_file(path).unwrap());
+    (backup.iter()).for_each(|(content, path)| fs::write(path, content).unwrap());
+
+    relay.restart();
+    flush_spool(&relay);
+    bob.run_ok(&["sync", "--timeout", "60"]);
+    assert!(bob.read_files() == alice.read_files());
+    assert!(fixture.contains_sample(&samples));
+    alice.run_ok(&["purge", "secret.bin"]);
+    alice.run_ok(&["sync"]);
+    wait_until("the bucket lacks it", || !fixture.contains_sample(&samples));
+    assert_eq!(relay.read_metric("received_block_bytes_total"), 0);
+
+    // An index that is current starts no rebuild, which would take several requests.
+    flush_spool(&relay);
+    fixture.bucket.proxy.set_delay(Duration::from_millis(100));
+    relay.restart();
+    assert_eq!(relay.read_metric("rebuilding"), 0);
+}
+
 #[test]
 fn relay_of_0_4_0_moves_into_a_bucket_while_it_serves() {
     let program = env::var("GANNET_0_4_0").unwrap_or_else(|_| "gannet-0.4.0".into());

@@ -52,6 +52,10 @@ pub(super) const SEALED_UPGRADE: &str = "
     CREATE TABLE loaded_volumes (volume INTEGER PRIMARY KEY);
 ";
 
+/// Adds the generation of the bucket's catalog whose packs the index has.
+pub(super) const GENERATION_UPGRADE: &str =
+    "CREATE TABLE bucket_generation (only_row INTEGER PRIMARY KEY, generation INTEGER NOT NULL);";
+
 /// The row of `volumes` that stands for the bucket. It is always online.
 pub const BUCKET_VOLUME: i64 = 0;
 
@@ -270,6 +274,23 @@ impl BlockStore {
     pub fn mark_volume_loaded(&self, volume: i64) -> Result<(), StoreError> {
         self.get_index().write(|connection| {
             connection.execute("INSERT OR IGNORE INTO loaded_volumes VALUES (?1)", [volume])?;
+            Ok(())
+        })
+    }
+
+    /// Returns the value of the last [`Self::set_bucket_generation`] on this index, or 0.
+    pub fn get_bucket_generation(&self) -> Result<u64, StoreError> {
+        let select = "SELECT generation FROM bucket_generation";
+        Ok((self.query_rows(select, [], |row| row.get(0))?.pop()).unwrap_or(0))
+    }
+
+    /// Records that the index has the packs that the bucket's catalog listed at `generation`.
+    pub fn set_bucket_generation(&self, generation: u64) -> Result<(), StoreError> {
+        self.get_index().write(|connection| {
+            connection.execute(
+                "REPLACE INTO bucket_generation VALUES (0, ?1)",
+                [generation],
+            )?;
             Ok(())
         })
     }

@@ -175,3 +175,8 @@ The likely cause is that a merge asks for further versions once media requests a
 - One slow host cost 4 minutes of setup and 4 of verification, a sixth of the price. Choose time 0 without it, and merge with `--max-lost-hosts`.
 - All hosts had pushed 304 s after the end, so `--push-seconds 360` is enough.
 - The relay's network is the limit on media. The whole 34 GB needs that much space for blocks, and about 80 MB/s out at the peak.
+
+## The second question for many machines
+
+Sealed packs, the order of bytes, shared flushes, the agreed leader and the relay's new scheduler have only run with 122 daemons on one disk, where that disk hides the rest.
+At full size, what do they gain, what is the largest cause now, and does the fleet still converge? The run uses the same hosts and command as the first.

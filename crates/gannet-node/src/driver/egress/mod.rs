@@ -134,8 +134,8 @@ impl Egress {
         };
         let delay;
         (sample.has_demand, delay) = blocks.limit_request_rate(controller.get_limit());
-        // What was requested before the limit still arrives as fast as it can.
-        if delay < SAMPLE_INTERVAL {
+        // What was requested before the limit still arrives as fast as it can, so its losses do not judge the limit.
+        if delay < SAMPLE_INTERVAL || sample.loss_fraction == 0.0 {
             controller.handle_sample(sample);
             blocks.limit_request_rate(controller.get_limit());
         }
@@ -233,7 +233,7 @@ impl State {
             Sample {
                 delivery_rate: delivered_bytes as f64 / elapsed.as_secs_f64(),
                 site_count: sites.len(),
-                loss_fraction: losses.sum::<f64>() / sites.len().max(1) as f64,
+                loss_fraction: compute_median(losses.collect()),
                 has_demand,
             }
         })
@@ -255,6 +255,14 @@ impl State {
             sender.has_turn.notify_one();
         }
         self.has_deferred_turn |= !self.waiting.is_empty();
+    }
+}
+
+/// Returns the lower median of `values`, or 0 without any.
+fn compute_median(mut values: Vec<f64>) -> f64 {
+    match values.len().checked_sub(1) {
+        Some(last_index) => *(values.select_nth_unstable_by(last_index / 2, f64::total_cmp)).1,
+        None => 0.0,
     }
 }
 
@@ -369,6 +377,13 @@ mod tests {
             account.record_write(MIN_BULK_BYTES);
         }
         Instant::now()
+    }
+
+    #[test]
+    fn heavy_losses_of_a_minority_of_sites_do_not_count() {
+        assert_eq!(compute_median(vec![0.9, 0.0, 0.6, 0.01]), 0.01);
+        assert_eq!(compute_median(vec![0.3, 0.0, 0.2]), 0.2);
+        assert_eq!(compute_median(Vec::new()), 0.0);
     }
 
     #[tokio::test(start_paused = true)]

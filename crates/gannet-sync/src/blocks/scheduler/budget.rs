@@ -14,6 +14,8 @@ use crate::blocks::LinkId;
 const PERMIT_BYTES: u64 = 256 << 10;
 /// The unused time that requests may make up for.
 const MAX_BURST: Duration = Duration::from_millis(20);
+/// The longest that arrivals of requests from before the rate delay new ones. The link's queue has drained by then.
+const MAX_ARRIVAL_DELAY: Duration = Duration::from_millis(500);
 
 /// Scales the windows of the sources so that their sum fits a limit. If even one block for each would exceed it,
 /// or if the rate is limited, a source needs a permit for each request. The caller decides their order.
@@ -31,6 +33,8 @@ pub struct RequestBudget {
     /// The unscaled window and the requested bytes of each source that has requests, and their sums.
     sources: HashMap<LinkId, [u64; 2]>,
     totals: [u64; 2],
+    /// By source, the bytes that were requested before `rate` was set and have not arrived.
+    uncounted_bytes: HashMap<LinkId, u64>,
 }
 
 impl RequestBudget {
@@ -39,11 +43,22 @@ impl RequestBudget {
         self.limit_bytes = Some(byte_count);
     }
 
-    /// Sets the bytes per second that may be requested. Earlier requests count against a new limit.
+    /// Sets the bytes per second that may be requested. Earlier requests count against a new limit as they
+    /// arrive, since a thin link takes a minute for its window and meanwhile leaves the rate to the others.
     pub fn set_rate(&mut self, rate: Option<f64>) {
-        if std::mem::replace(&mut self.rate, rate).is_none() {
-            self.credit.0 = -(self.totals[1] as f64);
+        match (std::mem::replace(&mut self.rate, rate), rate) {
+            (None, Some(_)) => {
+                self.credit.0 = 0.0;
+                let sources = self.sources.iter();
+                self.uncounted_bytes = sources.map(|(link, [_, bytes])| (*link, *bytes)).collect();
+            }
+            (_, None) => self.uncounted_bytes.clear(),
+            (Some(_), Some(_)) => {}
         }
+    }
+
+    pub(super) fn has_rate(&self) -> bool {
+        self.rate.is_some()
     }
 
     /// Returns for how long the rate permits no further request.
@@ -92,6 +107,7 @@ impl RequestBudget {
         requested_bytes: u64,
         missing_bytes: Option<u64>,
     ) -> u64 {
+        self.count_arrivals(link, requested_bytes);
         let window_bytes = self.scale_window(window_bytes);
         if self.permitted.remove(&link) {
             self.credit.0 += PERMIT_BYTES as f64;
@@ -120,6 +136,20 @@ impl RequestBudget {
         self.record_source(link, 0, 0);
         self.waiting.remove(&link);
         self.permitted.remove(&link);
+        self.uncounted_bytes.remove(&link);
+    }
+
+    /// Counts against the rate what has arrived of the uncounted requests of `link`, which now owes `requested_bytes`.
+    fn count_arrivals(&mut self, link: LinkId, requested_bytes: u64) {
+        let (Some(rate), Some(uncounted_bytes)) = (self.rate, self.uncounted_bytes.get_mut(&link))
+        else {
+            return;
+        };
+        let previous_bytes = self.sources.get(&link).map_or(0, |[_, bytes]| *bytes);
+        let arrived_bytes = (previous_bytes.saturating_sub(requested_bytes)).min(*uncounted_bytes);
+        *uncounted_bytes -= arrived_bytes;
+        let min_credit_bytes = self.credit.0.min(-rate * MAX_ARRIVAL_DELAY.as_secs_f64());
+        self.credit.0 = min_credit_bytes.max(self.credit.0 - arrived_bytes as f64);
     }
 
     fn is_full(&self) -> bool {
@@ -173,8 +203,8 @@ mod tests {
     fn rate_delays_large_roots_but_no_small_one() {
         let mut budget = RequestBudget::default();
         budget.set_limit(64 << 20);
-        assert_eq!(request_root(&mut budget, LinkId(0), 1 << 30), WINDOW_BYTES);
         budget.set_rate(Some(WINDOW_BYTES as f64));
+        budget.record_request(WINDOW_BYTES);
         assert_eq!(budget.get_delay(), Duration::from_secs(1));
         assert_eq!(request_root(&mut budget, LinkId(1), 1 << 30), 0);
         assert_eq!(request_root(&mut budget, LinkId(2), 1000), 1000);
@@ -187,6 +217,29 @@ mod tests {
             request_root(&mut budget, LinkId(1), 1 << 30),
             MIN_WINDOW_BYTES
         );
+    }
+
+    #[test]
+    fn earlier_requests_delay_new_ones_only_while_they_arrive() {
+        let mut budget = RequestBudget::default();
+        budget.set_limit(1 << 30);
+        let links = Vec::from_iter((0..50).map(LinkId));
+        for link in &links {
+            assert_eq!(request_root(&mut budget, *link, 1 << 30), WINDOW_BYTES);
+        }
+        let deliver = |budget: &mut RequestBudget, link, remaining_bytes| {
+            budget.take_window(link, WINDOW_BYTES, remaining_bytes, None);
+            budget.record_source(link, WINDOW_BYTES, remaining_bytes);
+        };
+        budget.set_rate(Some(WINDOW_BYTES as f64));
+        assert!(budget.has_room(Duration::from_millis(1)));
+        deliver(&mut budget, links[0], WINDOW_BYTES / 4 * 3);
+        assert!(!budget.has_room(Duration::from_millis(245)));
+        assert!(budget.has_room(Duration::from_millis(255)));
+        for link in &links {
+            deliver(&mut budget, *link, 0);
+        }
+        assert_eq!(budget.get_delay(), MAX_ARRIVAL_DELAY);
     }
 
     #[test]

@@ -151,19 +151,17 @@ impl Meter {
 
     /// Returns how many bytes may be requested and not received.
     pub fn get_window_bytes(&self, now: Duration) -> u64 {
-        let is_starting = self
-            .first_data_at
-            .is_none_or(|first_data_at| now < first_data_at + INITIAL_PERIOD);
+        match (self.first_data_at).is_none_or(|start_time| now < start_time + INITIAL_PERIOD) {
+            true => self.get_measured_window_bytes().max(INITIAL_WINDOW_BYTES),
+            false => self.get_measured_window_bytes(),
+        }
+    }
+
+    /// Returns the window that the measured rate needs.
+    pub fn get_measured_window_bytes(&self) -> u64 {
         let covered = 3 * self.get_round_trip() + WINDOW_SLACK;
         let bytes = (self.rate.unwrap_or(0) as f64 * covered.as_secs_f64()) as u64;
-        bytes.clamp(
-            if is_starting {
-                INITIAL_WINDOW_BYTES
-            } else {
-                MIN_WINDOW_BYTES
-            },
-            MAX_WINDOW_BYTES,
-        )
+        bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
 
     /// Returns the piece length to request: what arrives in a sixteenth of a second.

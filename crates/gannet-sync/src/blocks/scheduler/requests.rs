@@ -43,8 +43,12 @@ impl Scheduler {
     /// Returns the next `Cancel` or `Request` for `link`.
     pub fn poll_request(&mut self, link: LinkId) -> Option<Message> {
         let source = &self.sources[&link];
-        let (window_bytes, previous_bytes) =
-            (source.meter.get_window_bytes(self.now), source.flight_bytes);
+        // A thin link would spend the common rate on an initial window that takes it a minute.
+        let window_bytes = match self.budget.has_rate() {
+            true => source.meter.get_measured_window_bytes(),
+            false => source.meter.get_window_bytes(self.now),
+        };
+        let previous_bytes = source.flight_bytes;
         let next_root = source.ready.first().map(|(_, index)| self.roots.get(index));
         let missing_bytes =
             next_root.map(|root| root.map_or(0, |root| root.estimate_missing_bytes()));

@@ -34,7 +34,7 @@ and a user's save that is half written when the scan reads it.
 
 ## What it found
 
-`bugs/sim13-1.md` to `sim13-5.md`, and the two open violations below, in about 7,500 seeds. So a run of 2,000 seeds fails at seeds 960 and 1167. It also reached `bugs/flush13-1.md`, which had just been seen on Btrfs.
+`bugs/sim13-1.md` to `sim13-6.md` and `sim14-*.md`, in about 10,000 seeds. It also reached `bugs/flush13-1.md`, which had just been seen on Btrfs.
 
 Leads that remain:
 - On FAT with a sender's clock ahead, and once on Windows after a race, a database's own WAL is reported as foreign. Nothing is lost, but updates wait until a program opens and closes the database.
@@ -49,14 +49,6 @@ Leads that remain:
   so the colleague's row is in no current file. It is still in the history. No fault is injected in these steps.
 - **Cause.** Not diagnosed. The oracle may demand more than content can show. The simulated NTFS had also just begun to set the access time at every read, so check that first.
 - **Not fixed.**
-
-### sim13-6: A save after an interrupted update of a file set can mix two versions (open)
-
-- **Found by** the directory simulation: `gannet-sim --directories --seed 960 --count 1 --trace`, until the seeds next change.
-- **How it shows.** Power fails between the renames of `e.dbf` and `e.shp`. Before the next command, a user reads and saves the new `e.dbf`. The update of `e.shp` is then refused, and the commit publishes the edited
-  new `e.dbf` with the old `e.shp`. The new `e.shp` becomes a conflict copy without a `.dbf`. No content is lost, but neither set is one save.
-- **Probable cause,** from the trace alone. Recovery completes a set's remaining renames once any has taken effect. It seems not to have recognized the first rename after the save had replaced that file.
-- **Not fixed.** A scenario of `a checkout | power` followed by `a replace e.dbf` should reproduce it.
 
 ## Planted faults
 

@@ -7,7 +7,9 @@ use std::{
 
 use gannet_content::{Digest, MAX_UNCHUNKED_BYTES, PreviousVersion, get_thread_pool};
 use gannet_core::scan_segments;
-use gannet_local::{FileEntry, Importer, LogOptions, Tree};
+use gannet_local::{
+    CONFLICT_MARKER, FileEntry, Importer, LogOptions, Tree, tree::format_conflict_path,
+};
 use gannet_model::{EpochKey, FileSet, LogEvent, TreePath, history::OperationView};
 use rayon::prelude::*;
 
@@ -100,6 +102,21 @@ impl FileManager<'_> {
     }
 }
 
+/// Returns each of `entries` under those of its conflict names that are in `paths`.
+fn list_conflict_copies(entries: &[FileEntry], paths: &HashSet<&TreePath>) -> Vec<FileEntry> {
+    let copies = entries.iter().flat_map(|entry| {
+        // A later attempt names a copy only if another file has the name of the one before.
+        (0..)
+            .map(|attempt| format_conflict_path(&entry.path, &entry.version, attempt))
+            .take_while(|path| paths.contains(path))
+            .map(|path| FileEntry {
+                path,
+                ..entry.clone()
+            })
+    });
+    copies.collect()
+}
+
 impl OverlapCounter<'_> {
     fn add_directory(
         &mut self,
@@ -169,10 +186,12 @@ impl Workdir {
     }
 
     /// Calls `visit` with each current file or set within `prefix`, and then with the versions of each
-    /// operation in the history unless its last result was `true`.
+    /// operation in the history unless its last result was `true`. Those are visited again under each of
+    /// `conflict_paths` that is their conflict name.
     fn visit_versions(
         &self,
         prefix: Option<&TreePath>,
+        conflict_paths: &HashSet<&TreePath>,
         mut visit: impl FnMut(&[FileEntry]) -> bool,
     ) -> Result<()> {
         let (mut is_done, mut parts) = (false, Vec::new());
@@ -197,7 +216,11 @@ impl Workdir {
                 {
                     let entries = (payload.changes.iter())
                         .filter_map(|change| FileEntry::from_change(&operation, change));
-                    visit(&Vec::from_iter(entries));
+                    let entries = Vec::from_iter(entries);
+                    visit(&entries);
+                    if !conflict_paths.is_empty() {
+                        visit(&list_conflict_copies(&entries, conflict_paths));
+                    }
                 }
                 Ok(())
             })?;
@@ -340,7 +363,10 @@ impl Locked<'_> {
         let mut sizes: HashMap<_, _> = (candidates.iter())
             .map(|candidate| (&candidate.path, candidate.stat.size))
             .collect();
-        workdir.visit_versions(prefix, |entries| {
+        let conflict_paths = HashSet::from_iter(
+            (sizes.keys().copied()).filter(|path| path.contains(CONFLICT_MARKER)),
+        );
+        workdir.visit_versions(prefix, &conflict_paths, |entries| {
             for entry in entries {
                 if sizes.get(&entry.path) == Some(&entry.size) {
                     sizes.remove(&entry.path);
@@ -371,7 +397,7 @@ impl Locked<'_> {
         );
         let mut files: HashMap<_, _> = get_thread_pool().install(|| files.flatten().collect());
         let mut update = StateUpdate::default();
-        workdir.visit_versions(prefix, |entries| {
+        workdir.visit_versions(prefix, &conflict_paths, |entries| {
             let (equal, different): (Vec<_>, Vec<_>) =
                 (entries.iter().filter(|entry| paths.contains(&entry.path))).partition(|entry| {
                     (files.get(&entry.path))

@@ -60,6 +60,14 @@ pub(super) struct Inspector<'a> {
     has_modes: bool,
     mount_paths: HashSet<String>,
     detached_directories: Vec<TreePath>,
+    /// The inode and size of every record. It is loaded when a file first has another inode than its own record.
+    recorded_files: Option<HashSet<(u64, u64)>>,
+}
+
+fn list_recorded_files(workdir: &Workdir) -> crate::Result<HashSet<(u64, u64)>> {
+    let mut files = HashSet::new();
+    (workdir.state).for_each_stat("", |_, stat| _ = files.insert((stat.inode, stat.size)))?;
+    Ok(files)
 }
 
 impl<'a> Inspector<'a> {
@@ -73,6 +81,7 @@ impl<'a> Inspector<'a> {
                 .map(TreePath::to_string)
                 .collect(),
             detached_directories: Scanner::new(workdir).list_detached_directories()?,
+            recorded_files: None,
         })
     }
 
@@ -96,6 +105,16 @@ impl<'a> Inspector<'a> {
             (Some(Node::File(_)), None) => return Err(CheckoutError::UntrackedFile),
             (Some(Node::File(stat)), Some(record)) => (stat, record),
         };
+        // A tracked file that was moved over an equal one is uncommitted, and its former name is about to be deleted.
+        if stat.inode != record.stat.inode {
+            let files = match &mut self.recorded_files {
+                Some(files) => files,
+                files => files.insert(list_recorded_files(self.workdir).map_err(io::Error::other)?),
+            };
+            if files.contains(&(stat.inode, record.stat.size)) {
+                return Err(CheckoutError::UncommittedEdit);
+            }
+        }
         let mut fingerprint = record.get_fingerprint();
         if !self.has_modes {
             fingerprint.executable = stat.executable;

@@ -276,7 +276,7 @@ impl<'a> Installer<'a> {
         for group in steps.chunk_by(|left, right| FileSet::is_shared(&left.path, &right.path)) {
             let unknown = group.iter().map(|_| None).collect();
             // An error here leaves the journal in place, so that the staged files are not discarded.
-            let results = self.run_group(group, unknown, &mut destinations, clock_ns)?;
+            let results = self.run_group(group, (unknown, None), &mut destinations, clock_ns)?;
             for (Step { path, .. }, result) in group.iter().zip(results) {
                 outcomes.push(match result {
                     Ok(record) => {
@@ -303,9 +303,11 @@ impl<'a> Installer<'a> {
         Ok(outcomes)
     }
 
+    /// With `is_withdrawn`, the old file of `step` has been checked, and is in the staging directory.
     fn run_step(
         &self,
         step: &Step,
+        is_withdrawn: bool,
         destinations: &mut Destinations,
         clock_ns: i64,
     ) -> Result<StepOutcome> {
@@ -319,14 +321,18 @@ impl<'a> Installer<'a> {
             return self.update_database(step, &slot, directory);
         }
         // An application may have opened the file while the new one was staged.
-        if let (Some(_), None) = (&step.old, &step.database)
+        if let (Some(_), None, false) = (&step.old, &step.database, is_withdrawn)
             && let Some(error) =
                 self.workdir
                     .find_lock(directory, &step.path, clock_ns, lock_filter)?
         {
             return Ok(Err(error));
         }
-        let old = match self.prepare_rename(step, &slot, directory, name) {
+        let old = match is_withdrawn {
+            true => Ok(step.old),
+            false => self.prepare_rename(step, &slot, directory, name),
+        };
+        let old = match old {
             Ok(old) => old,
             Err(error) => return Ok(Err(error)),
         };
@@ -337,10 +343,16 @@ impl<'a> Installer<'a> {
             Err(error) => return Ok(Err(error.into())),
         };
         reach_fault_point()?;
-        if let Err(error) = self.swap_files(step, old.as_ref(), &slot, directory, name) {
+        let replaced = old.as_ref().filter(|_| !is_withdrawn);
+        if let Err(error) = self.swap_files(step, replaced, &slot, directory, name) {
             let old = old.map(|old| old.fingerprint);
             self.recover_exchange(&step.path, &slot, &[old], destinations)?;
             return Ok(Err(error));
+        }
+        if is_withdrawn {
+            // As in an exchange, a failure only leaves the slot empty.
+            let displaced_name = gannet_platform::format_displaced_name(&slot);
+            let _ = (self.staging).rename_to_private(&displaced_name, &self.staging, &slot);
         }
         reach_fault_point()?;
         if let Some(old) = &old

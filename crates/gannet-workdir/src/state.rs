@@ -721,11 +721,13 @@ fn write_update(connection: &Connection, update: &StateUpdate) -> rusqlite::Resu
     for (path, reason) in &update.pending {
         defer.execute((path.as_str(), reason))?;
     }
-    // A conflict copy that appears and disappears between two cursors is in no list of changed paths.
+    // A conflict copy that appears and disappears between two cursors, or the reverse, is in no list of changed paths.
     let has_cursor =
         (update.variables.iter()).any(|(variable, _)| matches!(variable, Variable::CheckoutCursor));
     for (path, record) in update.records.iter().filter(|_| !has_cursor) {
-        if (record.as_ref()).is_some_and(|record| record.base.source_path != *path) {
+        if (record.as_ref()).map_or(path.contains(CONFLICT_MARKER), |record| {
+            record.base.source_path != *path
+        }) {
             (connection.prepare_cached("INSERT OR IGNORE INTO pending VALUES (?, NULL)")?)
                 .execute([path.as_str()])?;
         }

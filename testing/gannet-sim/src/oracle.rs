@@ -87,6 +87,13 @@ pub enum Violation {
     /// A version is a state that its application could open.
     #[error("node {node} has parts of different saves beside {path:?}")]
     MixedFileSet { node: NodeIndex, path: String },
+    /// An application may hold the key of a row, and write to it later.
+    #[error("node {node} gives the key {key} to another row of the open database {path:?}")]
+    KeyReusedInOpenDatabase {
+        node: NodeIndex,
+        path: String,
+        key: u32,
+    },
     /// No crash or error leaves a partial file.
     #[error("node {node} has a torn file {path:?}")]
     TornFile { node: NodeIndex, path: String },

@@ -84,6 +84,7 @@ fn directory_seeds_lose_no_record_and_make_no_needless_conflict() {
     let counters = gannet_sim::run_seeds(0..100, gannet_sim::run_directory_seed)
         .unwrap_or_else(|(seed, violation)| panic!("seed {seed}: {violation}"));
     for expected in [
+        "check: an open database keeps its keys",
         "checkout: Error inside",
         "checkout: FullDisk inside",
         "checkout: Kill inside",
@@ -95,6 +96,9 @@ fn directory_seeds_lose_no_record_and_make_no_needless_conflict() {
         "commit: Error inside",
         "commit: PowerLoss inside",
         "commit: Race inside",
+        "commit: ambiguous save",
+        "commit: deletion of an unread update",
+        "commit: stale save",
         "turn: no conflict",
         "user: deletion of an unread update",
         "user: rename",

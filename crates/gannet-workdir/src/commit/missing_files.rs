@@ -92,7 +92,7 @@ impl Committer<'_> {
         let is_name_folding = workdir.is_name_folding() && workdir.is_case_preserving();
         let rename_targets = self.list_skipped_rename_targets()?;
         let mut directories = DirectoryCache::new(&workdir.root);
-        let mut deletions = Vec::new();
+        let (mut deletions, mut known_deletions) = (Vec::new(), Vec::new());
         for (path, record) in missing {
             match directories
                 .open_parent(&path)
@@ -133,9 +133,9 @@ impl Committer<'_> {
             {
                 *count = count.saturating_sub(1);
             }
-            self.batch.update.pending.push((path.clone(), None));
-            self.batch.update.records.push((path, None));
+            known_deletions.push(path);
         }
+        self.drop_records(known_deletions);
         self.hold_mass_deletion(&mut deletions)?;
         self.rebase_deletions(&mut deletions)?;
         for (path, record) in deletions {
@@ -147,6 +147,27 @@ impl Committer<'_> {
             });
         }
         Ok(())
+    }
+
+    /// Drops the records of the missing files at `paths`, whose deletion needs no operation. Their absence is
+    /// made durable first: a file that power loss brought back without its record would be committed as new.
+    fn drop_records(&mut self, paths: Vec<TreePath>) {
+        if paths.is_empty() {
+            return;
+        }
+        let mut failures = self.examiner.workdir.sync_paths(&Vec::from_iter(&paths));
+        for path in paths {
+            match failures.remove(&path) {
+                Some(error) => self.report.skipped.push(SkippedPath {
+                    path: path.to_string(),
+                    reason: SkipReason::NotDurable(error),
+                }),
+                None => {
+                    self.batch.update.pending.push((path.clone(), None));
+                    self.batch.update.records.push((path, None));
+                }
+            }
+        }
     }
 
     /// Returns the untracked files that this commit left for a later one, with the reason.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use gannet_model::{FileSet, TreePath};
+use gannet_model::{FileSet, TreePath, VersionRef};
 
 use super::shapefile;
 use crate::{
@@ -70,8 +70,10 @@ impl Locked<'_> {
         self.complete_part_bases(changed.chain(missing))
     }
 
-    /// Gives each of `files` that is a part of a set the base of that set. A checkout records the new base of
-    /// a part whose content stays only after it has installed the others, and may have been interrupted.
+    /// Gives all of `files` that are parts of one set the same base, which an interrupted checkout may not have done.
+    ///
+    /// That is the newest base if each part has its content. Otherwise the user may have edited a mixture
+    /// of two versions, and the older base keeps the newer version whole, as a conflict.
     fn complete_part_bases<'a>(
         &self,
         files: impl Iterator<Item = (&'a TreePath, &'a mut Record)>,
@@ -82,25 +84,41 @@ impl Locked<'_> {
                 sets.entry(set).or_default().push((path, record));
             }
         }
-        for (set, parts) in sets {
+        let repository = &self.workdir.repository;
+        let find_entry = |record: &Record, version: &VersionRef| {
+            repository.find_version(&repository.get_tree()?, &record.base.source_path, version)
+        };
+        for (set, mut parts) in sets {
             let bases = parts.iter().map(|(_, record)| &record.base.versions);
-            let newest = bases
-                .max_by_key(|versions| versions.iter().max())
-                .cloned()
-                .unwrap_or_default();
-            let has_main_part = parts.iter().any(|(path, _)| set.is_main(path));
-            for (_, record) in parts {
-                if let (true, [version]) = (has_main_part, &newest[..])
-                    && !record.base.versions.contains(version)
-                    && let repository = &self.workdir.repository
-                    && let Some(entry) = repository.find_version(
-                        &repository.get_tree()?,
-                        &record.base.source_path,
-                        version,
-                    )?
-                    && record.has_content_of(&entry)
+            let newest = bases.max_by_key(|versions| versions.iter().max());
+            let Some(&[newest]) = newest.map(Vec::as_slice) else {
+                continue;
+            };
+            if !parts.iter().any(|(path, _)| set.is_main(path)) {
+                continue;
+            }
+            let (mut equal_indexes, mut older_versions) = (Vec::new(), None);
+            for (index, (_, record)) in parts.iter().enumerate() {
+                if !record.base.versions.contains(&newest)
+                    && let Some(entry) = find_entry(record, &newest)?
                 {
-                    record.base.versions = newest.clone();
+                    match record.has_content_of(&entry) {
+                        true => equal_indexes.push(index),
+                        false => older_versions = Some(record.base.versions.clone()),
+                    }
+                }
+            }
+            for (index, (_, record)) in parts.iter_mut().enumerate() {
+                match &older_versions {
+                    None if equal_indexes.contains(&index) => record.base.versions = vec![newest],
+                    Some(older_versions) if record.base.versions.contains(&newest) => {
+                        record.base.versions.clear();
+                        for version in older_versions {
+                            let entry = find_entry(record, version)?;
+                            record.base.versions.extend(entry.map(|_| *version));
+                        }
+                    }
+                    _ => {}
                 }
             }
         }

@@ -87,19 +87,30 @@ impl Installer<'_> {
         slot_state: SlotState,
         destinations: &mut Destinations,
     ) -> Result<Vec<Option<StepOutcome>>> {
-        let mut outcomes = Vec::new();
-        for entry in entries {
+        let is_withdrawn =
+            |entry: &JournalEntry| self.is_withdrawn(&entry.path, &entry.slot.to_string());
+        let (mut outcomes, withdrawn_index) = (Vec::new(), entries.iter().position(is_withdrawn));
+        for (index, entry) in entries.iter().enumerate() {
             // Asked first, since SQLite's reads change the access time.
             let is_unread = entry.is_in_place
                 && (fs::symlink_metadata(self.workdir.root_path.join(&*entry.path)))
                     .is_ok_and(|metadata| is_unread_since_write(&metadata));
-            let is_done = self.has_taken_effect(entry, slot_state, destinations)?;
+            let is_done = withdrawn_index != Some(index)
+                && self.has_taken_effect(entry, slot_state, destinations)?;
             outcomes.push(is_done.then(|| {
                 let record = is_unread.then(|| self.mark_database_unread(entry));
                 Ok((record.flatten()).or_else(|| entry.new.clone().map(invalidate_stat)))
             }));
         }
         if outcomes.iter().all(Option::is_none) {
+            if let Some(entry) = withdrawn_index.map(|index| &entries[index]) {
+                self.recover_exchange(
+                    &entry.path,
+                    &entry.slot.to_string(),
+                    &[entry.old],
+                    destinations,
+                )?;
+            }
             return Ok(outcomes);
         }
         let mut steps = Vec::new();
@@ -120,7 +131,8 @@ impl Installer<'_> {
                 entry.new.clone(),
             ));
         }
-        let outcomes = self.run_group(&steps, outcomes, destinations, i64::MIN)?;
+        let outcomes =
+            self.run_group(&steps, (outcomes, withdrawn_index), destinations, i64::MIN)?;
         Ok(outcomes.into_iter().map(Some).collect())
     }
 

@@ -99,8 +99,9 @@ fn no_crash_or_edit_during_an_update_mixes_versions() {
         let path = bob.get_path("roads.shp");
         let visit = move |index| {
             if index == edit_index {
-                let mut file = File::options().append(true).open(&path).unwrap();
-                file.write_all(b"b").unwrap();
+                // While the main part is withdrawn, a save of the loaded version creates it.
+                let content = std::fs::read(&path).unwrap_or(b"0".to_vec());
+                std::fs::write(&path, [&content[..], b"b"].concat()).unwrap();
             }
         };
         let point_count = run_with_faults(crash_index, visit, || bob.workdir.checkout(None));

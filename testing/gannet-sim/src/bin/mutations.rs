@@ -2,6 +2,7 @@
 //! code, and requires a checker to catch it.
 
 use std::{
+    collections::BTreeSet,
     fs,
     path::Path,
     process::{Command, ExitCode},
@@ -130,6 +131,7 @@ const STAGER: &str = "gannet-workdir/src/checkout/stager.rs";
 /// For a fault that can break several promises.
 const VIOLATION: &str = "violation at seed";
 const RECORD_LOST: &str = "no current file of node";
+const KEY_REUSED: &str = "to another row of the open database";
 const CUSTODY: &str = "gannet-model/src/custody.rs";
 const LAST_COPY_LOST: &str = "no device can supply";
 const FALSELY_HELD: &str = "a new member cannot fetch";
@@ -144,6 +146,24 @@ const MUTATIONS: &[Mutation] = &[
         ],
     ),
     run_scenarios(
+        "scenarios: settle a removed conflict copy before the cursor",
+        "gannet-workdir/src/state.rs",
+        ["map_or(path.contains(CONFLICT_MARKER),", "map_or(false,"],
+    ),
+    run_scenarios(
+        "scenarios: drop a record before its deletion is durable",
+        "gannet-workdir/src/commit/missing_files.rs",
+        ["sync_paths(&Vec::from_iter(&paths))", "sync_paths(&[])"],
+    ),
+    run_scenarios(
+        "scenarios: remove a file that was moved over an equal one",
+        "gannet-workdir/src/destination.rs",
+        [
+            "files.contains(&(stat.inode, record.stat.size))",
+            "files.is_empty()",
+        ],
+    ),
+    run_scenarios(
         "scenarios: suspend one part of a set",
         "gannet-workdir/src/durability.rs",
         ["failures.extend(Vec::from_iter(parts));", "drop(parts);"],
@@ -151,7 +171,20 @@ const MUTATIONS: &[Mutation] = &[
     run_scenarios(
         "scenarios: commit a part against its old base",
         "gannet-workdir/src/file_sets/commit.rs",
-        ["record.base.versions = newest.clone();", ""],
+        ["=> record.base.versions = vec![newest],", "=> {}"],
+    ),
+    run_scenarios(
+        "scenarios: commit the parts of a mixed set against two bases",
+        "gannet-workdir/src/file_sets/commit.rs",
+        [
+            "if record.base.versions.contains(&newest) =>",
+            "if false =>",
+        ],
+    ),
+    run_scenarios(
+        "scenarios: leave a main part in place while the others change",
+        "gannet-workdir/src/install/groups.rs",
+        ["&& is_main_part(&step.path)", "&& false"],
     ),
     simulate_directories(
         "directories: trace keys through the history of another path",
@@ -249,7 +282,7 @@ const MUTATIONS: &[Mutation] = &[
         "directories: update an open database through a resolution",
         "gannet-workdir-rules/src/graph.rs",
         ["let mut versions = update;", "let mut versions = base;"],
-        VIOLATION,
+        KEY_REUSED,
     ),
     simulate_directories(
         "directories: write a replaced database into an open one",
@@ -258,7 +291,7 @@ const MUTATIONS: &[Mutation] = &[
             "is_page_changed).unwrap_or(true)",
             "is_page_changed).is_none()",
         ],
-        RECORD_LOST,
+        KEY_REUSED,
     ),
     simulate_directories(
         "directories: give the plain name to the highest version",
@@ -590,11 +623,30 @@ fn main() -> std::io::Result<ExitCode> {
         .status()?;
     assert!(status.success(), "copying the workspace failed");
 
+    let mutations = Vec::from_iter(
+        MUTATIONS
+            .iter()
+            .filter(|mutation| mutation.name.contains(&filter)),
+    );
+    let run_checker = |arguments: &str| {
+        let mut command = Command::new("cargo");
+        command
+            .current_dir(&copy)
+            .args(arguments.split(' '))
+            .output()
+    };
+    // A checker that fails by itself would seem to catch every fault.
+    for arguments in BTreeSet::from_iter(mutations.iter().map(|mutation| mutation.checker.0)) {
+        let output = run_checker(arguments)?;
+        if !output.status.success() {
+            let [stdout, stderr] =
+                [&output.stdout, &output.stderr].map(|text| String::from_utf8_lossy(text));
+            println!("`cargo {arguments}` fails with no planted fault:\n{stdout}{stderr}");
+            return Ok(ExitCode::FAILURE);
+        }
+    }
     let mut missed_count = 0;
-    for mutation in MUTATIONS
-        .iter()
-        .filter(|mutation| mutation.name.contains(&filter))
-    {
+    for mutation in mutations {
         let path = copy.join("crates").join(mutation.path);
         let source = fs::read_to_string(&path)?;
         fs::write(
@@ -602,10 +654,7 @@ fn main() -> std::io::Result<ExitCode> {
             source.replacen(mutation.original, mutation.replacement, 1),
         )?;
         let (arguments, failure_text) = mutation.checker;
-        let output = Command::new("cargo")
-            .current_dir(&copy)
-            .args(arguments.split(' '))
-            .output()?;
+        let output = run_checker(arguments)?;
         fs::write(&path, source)?;
         let stdout = String::from_utf8_lossy(&output.stdout);
         match stdout.lines().find(|line| line.contains(failure_text)) {

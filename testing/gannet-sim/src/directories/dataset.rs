@@ -43,6 +43,8 @@ pub(super) struct Codec {
     /// The size of each row's note. Large ones move a table from its operation into blocks.
     pub note_bytes: usize,
     pub uses_wal: bool,
+    /// Whether most cells of a database are equal in all rows, so that only its history shows a reused key.
+    pub has_similar_rows: bool,
     /// Holds the databases that are being converted.
     scratch: Machine,
     decoded_databases: HashMap<DatabaseFiles, Option<Dataset>>,
@@ -55,6 +57,18 @@ impl Dataset {
 
     pub fn list_observations(&self) -> Vec<u32> {
         self.rows.iter().map(|row| row.observation).collect()
+    }
+
+    /// Returns a key that `self` has used, and that is now that of another observation in `update`.
+    pub fn find_reused_key(&self, update: &Self) -> Option<u32> {
+        let is_known = |row: &Row| {
+            (self.rows.iter()).any(|old| (old.key, old.observation) == (row.key, row.observation))
+        };
+        let mut rows = update.rows.iter();
+        Some(
+            rows.find(|row| row.key <= self.last_key && !is_known(row))?
+                .key,
+        )
     }
 
     fn encode_shapes(&self) -> Vec<u8> {
@@ -83,10 +97,11 @@ impl Dataset {
 }
 
 impl Codec {
-    pub fn new(note_bytes: usize, uses_wal: bool) -> Self {
+    pub fn new(note_bytes: usize, uses_wal: bool, has_similar_rows: bool) -> Self {
         Self {
             note_bytes,
             uses_wal,
+            has_similar_rows,
             scratch: Machine::new(Profile::LINUX),
             decoded_databases: HashMap::new(),
         }
@@ -209,7 +224,10 @@ impl Codec {
                 row.record,
                 self.format_note(row.record),
             );
-            connection.execute("INSERT INTO nests VALUES (?, ?, ?, ?)", values)?;
+            connection.execute(
+                "INSERT INTO nests (fid, observation, record, note) VALUES (?, ?, ?, ?)",
+                values,
+            )?;
         }
         connection
             .execute("UPDATE sqlite_sequence SET seq = ?", [new.last_key])
@@ -218,10 +236,14 @@ impl Codec {
 
     fn encode_database(&self, dataset: &Dataset) -> rusqlite::Result<Vec<u8>> {
         let connection = self.open_scratch(&[Some(Vec::new()), None, None])?;
-        connection.execute_batch(
-            "CREATE TABLE nests (fid INTEGER PRIMARY KEY AUTOINCREMENT, observation INTEGER, record INTEGER, note TEXT);
+        let equal_columns = match self.has_similar_rows {
+            true => ", season DEFAULT 2026, colony DEFAULT 'Ailsa', species DEFAULT 'gannet'",
+            false => "",
+        };
+        connection.execute_batch(&format!(
+            "CREATE TABLE nests (fid INTEGER PRIMARY KEY AUTOINCREMENT, observation INTEGER, record INTEGER, note TEXT{equal_columns});
              INSERT INTO sqlite_sequence VALUES ('nests', 0)",
-        )?;
+        ))?;
         self.write_table(&connection, &Dataset::default(), dataset)?;
         if self.uses_wal {
             connection.execute_batch("PRAGMA journal_mode = WAL")?;

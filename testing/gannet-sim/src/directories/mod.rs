@@ -12,7 +12,7 @@ mod user;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use gannet::workdir::{CommitOptions, MERGE_FILE_NAME};
+use gannet::workdir::{CommitOptions, MERGE_FILE_NAME, Notice};
 use gannet_memfs::Profile;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
@@ -149,7 +149,22 @@ impl World {
         };
         let had_changes = self.team.lock().users[node].has_changes;
         let operation_count = self.devices[node].count_operations()?;
-        let outcome = self.run_command(node, "commit", |workdir| workdir.commit(&options))?;
+        let mut notices = Vec::new();
+        let outcome = self.run_command(node, "commit", |workdir| {
+            let report = workdir.commit(&options)?;
+            notices = workdir.take_new_notices()?;
+            Ok(report)
+        })?;
+        for notice in notices {
+            match notice {
+                Notice::StaleSave { .. } => self.count_case("commit: stale save"),
+                Notice::UpdateReplaced { .. } => self.count_case("commit: ambiguous save"),
+                Notice::DeletedUpdatesKept { .. } => {
+                    self.count_case("commit: deletion of an unread update")
+                }
+                Notice::FilesDeleted { .. } | Notice::IgnoredFilesKept { .. } => {}
+            }
+        }
         let has_written = self.devices[node].count_operations()? > operation_count;
         // A directory that a received deletion has emptied gets its marker later.
         let has_only_markers = (outcome.value.as_ref())

@@ -82,6 +82,7 @@ impl Team {
             codec: Codec::new(
                 [0, 1500][rng.random_range(0..2)],
                 rng.random::<bool>() && can_use_wal,
+                rng.random_bool(0.3),
             ),
             counters: Counters::default(),
             names: NAMES.sample(&mut rng, name_count).copied().collect(),
@@ -118,14 +119,22 @@ impl Session<'_> {
         for (path, file) in &mut self.user.files {
             let dataset = datasets.remove(path);
             if dataset != file.dataset {
-                (file.dataset, file.is_edited) = (dataset, false);
-                file.base = file.list_records();
-                file.later_bases.push(file.base.clone());
-                file.was_loaded &= file.dataset.is_some();
                 let is_open = matches!(
                     self.user.applications.get(path),
                     Some(Application::Connection(..))
                 );
+                if let (true, Some(old), Some(new)) = (is_open, &file.dataset, &dataset) {
+                    self.counters
+                        .increment("check: an open database keeps its keys");
+                    if let Some(key) = old.find_reused_key(new) {
+                        let (node, path) = (self.node, path.clone());
+                        return Err(Violation::KeyReusedInOpenDatabase { node, path, key });
+                    }
+                }
+                (file.dataset, file.is_edited) = (dataset, false);
+                file.base = file.list_records();
+                file.later_bases.push(file.base.clone());
+                file.was_loaded &= file.dataset.is_some();
                 file.is_unread = has_proof && file.was_loaded && !is_open;
                 self.counters.increment(match is_open {
                     true => "checkout: open database updated",
@@ -180,6 +189,24 @@ impl Session<'_> {
             if !is_open && self.exists(&path) {
                 self.edit_file(&path);
             }
+            return Ok(());
+        }
+        // No replica could tell the replacement of a database with similar rows from an edit of them.
+        if self.codec.has_similar_rows && is_database(&path) {
+            match (choice, is_open) {
+                (0..8, false) if self.can_connect(&path) => self.connect_application(&path),
+                (0..15, false) => _ = self.edit_file(&path),
+                (15.., false)
+                    if path.contains(CONFLICT_MARKER) && !self.has_unread_update(&path) =>
+                {
+                    let target = derive_rename_target(&path);
+                    self.move_file(&path, (choice >= 18).then_some(&target));
+                }
+                (0..17, true) => self.save_in_application(&path),
+                (_, true) => self.close_application(&path),
+                (_, false) => _ = self.read_file(&path),
+            }
+            self.excuse_stale_saves();
             return Ok(());
         }
         match (choice, is_open) {
@@ -278,16 +305,26 @@ impl Session<'_> {
         }
     }
 
+    /// Without leases, nothing reveals an idle connection.
+    fn can_connect(&self, path: &str) -> bool {
+        is_database(path) && self.exists(path) && self.user.directory.0.get_profile().has_leases
+    }
+
+    fn connect_application(&mut self, path: &str) {
+        self.load_file(path);
+        self.trace(format_args!("connects to {path}"));
+        let connection = open_database(&self.user.directory.get_path(path));
+        let application = Application::Connection(connection.expect("no command is running"), None);
+        self.user.applications.insert(path.to_owned(), application);
+    }
+
     fn open_application(&mut self, path: &str) {
-        let dataset = self.load_file(path);
-        let (holds_file, directory) =
-            (self.exists(path) && self.rng.random(), &self.user.directory);
+        let holds_file = self.exists(path) && self.rng.random();
+        if holds_file && self.can_connect(path) {
+            return self.connect_application(path);
+        }
+        let (dataset, directory) = (self.load_file(path), &self.user.directory);
         let application = match (holds_file, is_database(path)) {
-            // Without leases, nothing reveals an idle connection.
-            (true, true) if directory.0.get_profile().has_leases => {
-                let connection = open_database(&directory.get_path(path));
-                Application::Connection(connection.expect("no command is running"), None)
-            }
             (true, false) => {
                 let lock = File::create(directory.get_path(&format_lock_path(path)));
                 Application::Editor(dataset, lock.ok())

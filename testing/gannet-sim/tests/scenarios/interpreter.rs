@@ -59,8 +59,10 @@ pub fn run_scenario(profile: Profile, steps: &[String]) -> Result<(), String> {
                 has_faulted: Arc::default(),
             };
             for step in steps {
-                (run.run_step(step))
-                    .map_err(|error| format!("run {call_index}, step {step:?}: {error}"))?;
+                run.run_step(step).map_err(|error| {
+                    let files = describe_files(&run.devices[0].get_directory());
+                    format!("run {call_index}, step {step:?}: {error}\nthe files of a end with {files:#?}")
+                })?;
             }
             Ok::<_, String>(run.has_faulted.load(Relaxed))
         })?;
@@ -116,6 +118,20 @@ impl Run {
                     Vec::from_iter(paths.iter().filter_map(|path| path.strip_suffix(extension)))
                 };
                 assert_equal(list_stems(first), list_stems(second))?
+            }
+            "matches" => {
+                let entries = device.list_entries()?.into_iter();
+                assert_equal(
+                    directory.list_files(),
+                    entries.map(|entry| entry.path.to_string()).collect(),
+                )?
+            }
+            "opens" => {
+                let parts =
+                    Vec::from_iter(argument.split(' ').map(|path| directory.inspect_file(path)));
+                if parts[0].is_some() {
+                    assert_equal(&parts[1..], &parts[..parts.len() - 1])?
+                }
             }
             "has" => {
                 let (path, content) = argument.split_once(' ').ok_or("no content")?;
@@ -252,6 +268,18 @@ fn run_user_action(directory: &UserDirectory, action: &str) -> Result {
 
 fn find_device(name: &str) -> Result<usize> {
     Ok((DEVICE_NAMES.iter().position(|other| *other == name)).ok_or("unknown device")?)
+}
+
+/// Returns each path with the end of its content.
+fn describe_files(directory: &UserDirectory) -> Vec<String> {
+    let describe = |path: String| {
+        let bytes = directory.inspect_file(&path).unwrap_or_default();
+        format!(
+            "{path}: {}",
+            bytes[bytes.len().saturating_sub(40)..].escape_ascii()
+        )
+    };
+    directory.list_files().into_iter().map(describe).collect()
 }
 
 fn list_masked_paths(directory: &UserDirectory) -> Vec<String> {

@@ -50,7 +50,7 @@ pub(super) fn inspect_batch<'t>(
         clock_ns,
     };
     let mut set_errors = workdir.inspect_other_parts(&mut inspector.files, tasks)?;
-    let (mut jobs, mut failures) = (Vec::new(), Vec::new());
+    let (mut jobs, mut failures, mut absent_tasks) = (Vec::new(), Vec::new(), Vec::new());
     for task in tasks {
         let inspected =
             inspector.inspect_task(task, set_errors.remove(&task.path), key_failures)?;
@@ -63,10 +63,7 @@ pub(super) fn inspect_batch<'t>(
             (Ok(None), _) if task.has_moved_base => {
                 failures.push((task, CheckoutError::UncommittedEdit))
             }
-            (Ok(None), None) => {
-                update.records.push((task.path.clone(), None));
-                update.settled.push(task.path.clone());
-            }
+            (Ok(None), None) => absent_tasks.push(task),
             (Ok(old), None) => jobs.push((task, old)),
             (Ok(_), Some(_)) if required_bytes > available_bytes => {
                 failures.push((task, CheckoutError::DiskFull))
@@ -74,6 +71,17 @@ pub(super) fn inspect_batch<'t>(
             (Ok(old), Some(_)) => {
                 available_bytes -= required_bytes;
                 jobs.push((task, old));
+            }
+        }
+    }
+    let mut errors =
+        workdir.sync_absences(&Vec::from_iter(absent_tasks.iter().map(|task| &task.path)));
+    for task in absent_tasks {
+        match errors.remove(&task.path) {
+            Some(error) => failures.push((task, CheckoutError::Io(std::io::Error::other(error)))),
+            None => {
+                update.records.push((task.path.clone(), None));
+                update.settled.push(task.path.clone());
             }
         }
     }

@@ -11,7 +11,8 @@ use gannet_platform::vfs::{self as fs, File, FileType, GuardedFile};
 
 use super::Committer;
 use crate::{
-    Result, SkipReason, SkippedPath,
+    Result, SkipReason, SkippedPath, Workdir,
+    durability::SyncFailures,
     filesystem::{DirectoryCache, FileStat, Node, is_absent, split_path},
     record::Record,
     scanner::{PortableStat, PortableStatExt, is_created_before},
@@ -77,6 +78,17 @@ impl RenameTargets {
         };
         (self.unlistable_directories.iter())
             .find_map(|(directory, reason)| has_file(directory).then_some(reason))
+    }
+}
+
+impl Workdir {
+    /// Makes the deletion of `paths` durable, which must precede the removal of their records. A file
+    /// that power loss brought back without its record would be committed as a new one.
+    pub(crate) fn sync_absences(&self, paths: &[&TreePath]) -> SyncFailures {
+        match paths.is_empty() {
+            true => SyncFailures::new(),
+            false => self.sync_paths(paths),
+        }
     }
 }
 
@@ -149,13 +161,9 @@ impl Committer<'_> {
         Ok(())
     }
 
-    /// Drops the records of the missing files at `paths`, whose deletion needs no operation. Their absence is
-    /// made durable first: a file that power loss brought back without its record would be committed as new.
+    /// Drops the records of the missing files at `paths`, whose deletion needs no operation.
     fn drop_records(&mut self, paths: Vec<TreePath>) {
-        if paths.is_empty() {
-            return;
-        }
-        let mut failures = self.examiner.workdir.sync_paths(&Vec::from_iter(&paths));
+        let mut failures = self.examiner.workdir.sync_absences(&Vec::from_iter(&paths));
         for path in paths {
             match failures.remove(&path) {
                 Some(error) => self.report.skipped.push(SkippedPath {

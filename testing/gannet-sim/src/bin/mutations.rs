@@ -153,7 +153,10 @@ const MUTATIONS: &[Mutation] = &[
     run_scenarios(
         "scenarios: drop a record before its deletion is durable",
         "gannet-workdir/src/commit/missing_files.rs",
-        ["sync_paths(&Vec::from_iter(&paths))", "sync_paths(&[])"],
+        [
+            "false => self.sync_paths(paths)",
+            "false => SyncFailures::new()",
+        ],
     ),
     run_scenarios(
         "scenarios: remove a file that was moved over an equal one",

@@ -13,6 +13,7 @@ use super::Committer;
 use crate::{
     Result, SkipReason, SkippedPath, Workdir,
     durability::SyncFailures,
+    file_sets::defer_partial_deletions,
     filesystem::{DirectoryCache, FileStat, Node, is_absent, split_path},
     record::Record,
     scanner::{PortableStat, PortableStatExt, is_created_before},
@@ -148,6 +149,7 @@ impl Committer<'_> {
             known_deletions.push(path);
         }
         self.drop_records(known_deletions);
+        defer_partial_deletions(&mut deletions, &mut self.report.skipped);
         self.hold_mass_deletion(&mut deletions)?;
         self.rebase_deletions(&mut deletions)?;
         for (path, record) in deletions {

@@ -1,6 +1,6 @@
 //! Commits all parts of a set, or none.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use gannet_model::{FileSet, TreePath, VersionRef};
 
@@ -145,6 +145,32 @@ impl Locked<'_> {
                 || (is_open || age_ns < INCONSISTENT_SET_TIMEOUT_NS)
                     && shapefile::is_inconsistent(open_by_extension),
         )
+    }
+}
+
+/// Moves each of `deletions` to `skipped` if that has another part of its set.
+pub fn defer_partial_deletions(
+    deletions: &mut Vec<(TreePath, Record)>,
+    skipped: &mut Vec<SkippedPath>,
+) {
+    let paths = (deletions.iter().map(|(path, _)| path.as_str()))
+        .chain(skipped.iter().map(|part| &*part.path));
+    let sets = HashSet::<_>::from_iter(
+        paths.filter_map(|path| FileSet::find(path).filter(|set| set.is_main(path))),
+    );
+    let mut reasons = HashMap::new();
+    for part in skipped.iter() {
+        if let Some(set) = FileSet::find(&part.path).filter(|set| sets.contains(set)) {
+            reasons.extend(
+                set.list_paths()
+                    .into_iter()
+                    .map(|path| (path, part.reason.clone())),
+            );
+        }
+    }
+    for (path, _) in deletions.extract_if(.., |(path, _)| reasons.contains_key(path)) {
+        let (reason, path) = (reasons[&path].clone(), path.to_string());
+        skipped.push(SkippedPath { path, reason });
     }
 }
 

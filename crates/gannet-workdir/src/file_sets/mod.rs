@@ -9,7 +9,9 @@ mod restore;
 mod shapefile;
 
 pub(super) use self::{
-    checkout::fail_whole_sets, commit::reconcile_results, restore::RestoredSets,
+    checkout::fail_whole_sets,
+    commit::{defer_partial_deletions, reconcile_results},
+    restore::RestoredSets,
 };
 
 use std::collections::HashMap;

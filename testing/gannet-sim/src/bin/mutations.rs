@@ -167,6 +167,14 @@ const MUTATIONS: &[Mutation] = &[
         ],
     ),
     run_scenarios(
+        "scenarios: commit half of a set's deletion",
+        "gannet-workdir/src/file_sets/commit.rs",
+        [
+            "reasons.contains_key(path)",
+            "reasons.is_empty() && path.is_empty()",
+        ],
+    ),
+    run_scenarios(
         "scenarios: suspend one part of a set",
         "gannet-workdir/src/durability.rs",
         ["failures.extend(Vec::from_iter(parts));", "drop(parts);"],

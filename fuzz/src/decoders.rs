@@ -108,7 +108,7 @@ pub fn fuzz_site(input: &[u8]) {
     let mut site = Scheduler::new(PeerKey([1; 32]));
     let ids = [
         (2, RemoteKind::Neighbor),
-        (0, RemoteKind::Relay { can_follow: true }),
+        (0, RemoteKind::Relay),
     ]
     .map(|(byte, kind)| {
         site.add_remote(

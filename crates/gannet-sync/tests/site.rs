@@ -29,12 +29,7 @@ fn add_neighbor(site: &mut Scheduler, key: PeerKey, join_number: u64) {
 }
 
 fn add_relay(site: &mut Scheduler) -> RemoteId {
-    site.add_remote(
-        RELAY_KEY,
-        [REPOSITORY],
-        RemoteKind::Relay { can_follow: true },
-        PATH,
-    )
+    site.add_remote(RELAY_KEY, [REPOSITORY], RemoteKind::Relay, PATH)
 }
 
 fn poll_at(site: &mut Scheduler, relay: RemoteId, time_ms: u64) -> Plan {
@@ -308,10 +303,7 @@ const KEYS: [PeerKey; 2] = [PeerKey([3; 32]), LOCAL_KEY];
 fn agreed_leader_starts_without_a_wait_on_the_answer_to_its_follower() {
     for round_trip in [50, 600].map(Duration::from_millis) {
         let mut devices = form_site(KEYS);
-        let (kind, path) = (
-            RemoteKind::Relay { can_follow: true },
-            Path { round_trip, ..PATH },
-        );
+        let (kind, path) = (RemoteKind::Relay, Path { round_trip, ..PATH });
         let follower_relay = devices[0].0.add_remote(RELAY_KEY, [REPOSITORY], kind, path);
         devices[0].0.set_token(follower_relay, Some([6; 8]));
         assert!(devices[0].0.poll_plan(follower_relay).starts.is_empty());
@@ -360,7 +352,7 @@ fn former_leader_displaces_only_an_idle_replacement() {
         let mut site = Scheduler::new(LOCAL_KEY);
         let relay = add_relay(&mut site);
         poll_at(&mut site, relay, 0);
-        site.record_hello(relay, RemoteKind::Relay { can_follow: true });
+        site.record_hello(relay);
         add_neighbor(&mut site, KEYS[0], 3);
         site.remove_remote(relay);
         let activity = Activity {

@@ -200,11 +200,6 @@ impl LinkHandle {
         (self.shared).update(|state| state.engine.enable_short_offers(self.id));
     }
 
-    /// Withdraws the streams to a peer that does not implement them.
-    pub(crate) fn disable_streams(&self) {
-        (self.shared).update(|state| state.engine.disable_streams(self.id));
-    }
-
     /// Records that the peer ignores classes.
     pub(crate) fn disable_classes(&self) {
         (self.shared).update(|state| state.engine.disable_classes(self.id));

@@ -112,7 +112,7 @@ pub enum ControlMessage {
 }
 
 impl Capabilities {
-    /// The responder takes the block streams that follow a push.
+    /// The responder takes the block streams that follow a push. Only release 0.4.0 reads this bit.
     pub const STREAMS: Self = Self(1);
     /// The responder answers `ShortOffer`.
     pub const SHORT_OFFERS: Self = Self(8);

@@ -247,11 +247,6 @@ impl Engine {
         });
     }
 
-    /// Withdraws the streams to a peer that does not implement them, and offers their roots instead.
-    pub fn disable_streams(&mut self, id: LinkId) {
-        self.update_link(id, |link, _| link.disable_streams());
-    }
-
     /// Records that a peer answers `ShortOffer`.
     pub fn enable_short_offers(&mut self, id: LinkId) {
         self.update_link(id, |link, _| link.offerer.can_shorten = true);

@@ -25,11 +25,8 @@ pub struct RemoteId(u64);
 /// What a connection leads to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RemoteKind {
-    /// A relay that a device has dialled. Unless it `can_follow`, the device acts alone.
-    Relay {
-        /// Whether it answers `Follow`.
-        can_follow: bool,
-    },
+    /// A relay that a device has dialled.
+    Relay,
     /// A device of the same site.
     Neighbor,
 }
@@ -149,7 +146,7 @@ impl Scheduler {
         path: Path,
     ) -> RemoteId {
         match kind {
-            RemoteKind::Relay { .. } => self.join_site(),
+            RemoteKind::Relay => self.join_site(),
             RemoteKind::Neighbor => self.await_neighbors(super::timing::CONNECTION_DELAY),
         }
         self.last_id += 1;
@@ -215,10 +212,10 @@ impl Scheduler {
         self.update_join_offset();
     }
 
-    /// Records that the remote `id` has answered, with a hello that states `kind`.
-    pub fn record_hello(&mut self, id: RemoteId, kind: RemoteKind) {
+    /// Records that the remote `id` has answered.
+    pub fn record_hello(&mut self, id: RemoteId) {
         if let Some(remote) = self.remotes.get_mut(&id) {
-            (remote.kind, remote.has_answered) = (kind, true);
+            remote.has_answered = true;
             self.wakeups.has_messages |= remote.upload.state != Default::default();
         }
     }
@@ -304,7 +301,7 @@ impl Scheduler {
         for repository in active.unwrap_or_default() {
             let decision = match self.remotes[&id].kind {
                 RemoteKind::Neighbor => self.decide_local_exchange(id, &repository),
-                RemoteKind::Relay { .. } => self.decide_uplink_exchange(id, &repository),
+                RemoteKind::Relay => self.decide_uplink_exchange(id, &repository),
             };
             match decision {
                 Decision::Run(role) => self.start_exchange(id, repository, role, &mut plan),

@@ -146,9 +146,9 @@ impl Scheduler {
     /// Returns the neighbor that leads `repository` with `relay`, or `None` if this device does.
     fn find_leader(&self, relay: &Remote, repository: &RepositoryId) -> Option<Candidate> {
         let candidates = self.iter_candidates(repository, Some(relay));
-        candidates.max_by_key(|other| other.rank).filter(|leader| {
-            leader.rank > self.get_rank() && relay.kind == RemoteKind::Relay { can_follow: true }
-        })
+        candidates
+            .max_by_key(|other| other.rank)
+            .filter(|leader| leader.rank > self.get_rank())
     }
 
     /// Returns the role of an exchange that starts now, or else when to decide again.
@@ -158,9 +158,7 @@ impl Scheduler {
         repository: &RepositoryId,
         request: &Request,
     ) -> Result<Role, Duration> {
-        if remote.kind != (RemoteKind::Relay { can_follow: true })
-            || request.timeout_count >= MAX_TIMEOUT_COUNT
-        {
+        if request.timeout_count >= MAX_TIMEOUT_COUNT {
             return Ok(Role::Alone);
         }
         let (path, entry) = (remote.path, &remote.entries[repository]);
@@ -237,12 +235,7 @@ impl Scheduler {
                 break Decision::Run(Role::Alone);
             }
             let Some(leader) = self.find_leader(remote, repository) else {
-                let can_follow = remote.kind == RemoteKind::Relay { can_follow: true };
-                break Decision::Run(if can_follow {
-                    Role::Leader
-                } else {
-                    Role::Alone
-                });
+                break Decision::Run(Role::Leader);
             };
             let path = remote.path;
             // The relay answers a request only when it advances, so its hello starts the timeout.

@@ -170,22 +170,6 @@ fn streamed_root_whose_receipt_precedes_a_reported_loss_is_offered_again() {
 }
 
 #[test]
-fn relay_that_skips_streams_is_offered_their_roots() {
-    let (mut world, mut sent) = create_edits(DEVICE, 3, 100);
-    sent.push(world.add_file(1, 200_000, &[DEVICE]));
-    world.nodes[RELAY].skips_streams = true;
-    let connection = world.connect(DEVICE, RELAY, LINK);
-    world.stream_files(connection, 0, &sent, MAX_STREAM_BYTES);
-    world.run_for(SECOND);
-    world.disable_streams(connection);
-    world.settle(&[connection]);
-    assert!(
-        sent.iter()
-            .all(|file| world.is_acknowledged(DEVICE, RELAY, file))
-    );
-}
-
-#[test]
 fn stream_to_a_relay_that_never_answers_does_not_delay_the_offer_to_another() {
     let (mut world, sent) = create_edits(DEVICE, 1, 500);
     let dead_relay = world.add_node(PartyKind::Relay);

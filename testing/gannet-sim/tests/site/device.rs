@@ -91,7 +91,6 @@ impl Device {
     /// Returns what the connected device sends to the relay now.
     pub fn poll_payloads(&mut self, repositories: &[RepositoryId], now: Duration) -> Vec<Payload> {
         let site = &mut self.site;
-        let kind = RemoteKind::Relay { can_follow: true };
         let relay = *self.relay.get_or_insert_with(|| {
             for (item, length) in &self.wants {
                 site.handle_root_event(
@@ -102,7 +101,12 @@ impl Device {
                     },
                 );
             }
-            site.add_remote(RELAY_KEY, repositories.iter().copied(), kind, self.path)
+            site.add_remote(
+                RELAY_KEY,
+                repositories.iter().copied(),
+                RemoteKind::Relay,
+                self.path,
+            )
         });
         if !self.has_sent_first_flight {
             if site.find_first_flight_time(relay).is_some() {
@@ -112,7 +116,7 @@ impl Device {
                 (true, Some(now + self.path.round_trip));
         }
         if self.hello_time.take_if(|time| *time <= now).is_some() {
-            site.record_hello(relay, kind);
+            site.record_hello(relay);
         }
         store_received(&mut self.initiator, &mut self.history);
         self.initiator.check_followers(&self.history);

@@ -254,9 +254,7 @@ async fn run_initiator(
     let stored_info = client.read_store(read_remote_info).await?;
     client.set_kind(stored_info.kind);
     if client.is_device_at_relay() {
-        client.join_site(RemoteKind::Relay {
-            can_follow: !context.status.borrow().lacks_follow,
-        });
+        client.join_site(RemoteKind::Relay);
     } else if is_local && client.kind.is_some() {
         client.join_site(RemoteKind::Neighbor);
     }
@@ -487,10 +485,6 @@ impl Client<'_> {
         if self.kind != Some(PartyKind::Device) {
             self.set_kind(Some(hello.kind));
         }
-        let can_follow = hello.capabilities.contains(super::Capabilities::STREAMS);
-        if !can_follow {
-            self.link.iter().for_each(|link| link.disable_streams());
-        }
         if !(hello.capabilities).contains(super::Capabilities::CLASSES) {
             self.link.iter().for_each(|link| link.disable_classes());
         }
@@ -498,11 +492,10 @@ impl Client<'_> {
             (self.link.iter().chain(&self.check_link)).for_each(|link| link.enable_short_offers());
         }
         if self.is_device_at_relay() {
-            let kind = RemoteKind::Relay { can_follow };
-            self.join_site(kind);
+            self.join_site(RemoteKind::Relay);
             self.site
                 .iter()
-                .for_each(|site| site.update(|site, id| site.record_hello(id, kind)));
+                .for_each(|site| site.update(|site, id| site.record_hello(id)));
         } else if self.is_local && self.context.node.site.is_some() {
             self.link.iter().for_each(|link| link.mark_neighbor());
             self.join_site(RemoteKind::Neighbor);
@@ -514,7 +507,6 @@ impl Client<'_> {
             status.remote_clock = hello
                 .unix_hour
                 .map(|hour| (hour, std::time::Instant::now()));
-            status.lacks_follow = !can_follow;
             status.error = None;
             status.link = self.link.clone().or(self.check_link.clone());
         });

@@ -477,10 +477,8 @@ impl RemoteContext {
                 (status.is_over_budget, status.is_in_reserve) = meter.get_budget_state();
             });
             let round_trip = dialer.get_probe_round_trip().unwrap_or_default();
-            let can_follow = !self.status.borrow().lacks_follow;
             dialer.set_neighbor_count(
-                (self.node.site.as_ref())
-                    .map_or(0, |site| site.count_senders(round_trip, can_follow)),
+                (self.node.site.as_ref()).map_or(0, |site| site.count_senders(round_trip)),
             );
             let start_time = Instant::now();
             let mut result = self.run_connection(&dialer).await;

@@ -59,8 +59,6 @@ pub struct ConnectionStatus {
     pub(in crate::driver) committed: BTreeSet<RepositoryId>,
     /// The repositories that are in `pending` only to follow other devices' changes.
     pub(in crate::driver) background: BTreeSet<RepositoryId>,
-    /// Whether the latest hello came from a release that never answers `Follow`.
-    pub(in crate::driver) lacks_follow: bool,
     /// The number of complete exchanges of all connections.
     pub(in crate::driver) sync_count: u64,
     /// For each repository, the value of `sync_count` after its latest complete exchange.

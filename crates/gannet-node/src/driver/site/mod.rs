@@ -84,18 +84,16 @@ impl SiteService {
     }
 
     /// Returns the number of neighbors that send their first flights into the same uplink. Only the leader
-    /// sends one if the relay `can_follow`, except on a fast path while the site forms.
-    pub fn count_senders(&self, round_trip: Duration, can_follow: bool) -> usize {
+    /// sends one, except on a fast path while the site forms.
+    pub fn count_senders(&self, round_trip: Duration) -> usize {
         let path = Path {
             round_trip,
             capacity: None,
         };
-        self.update(
-            |site| match (path.is_fast() && !site.has_formed()) || !can_follow {
-                true => site.count_neighbors(),
-                false => 0,
-            },
-        )
+        self.update(|site| match path.is_fast() && !site.has_formed() {
+            true => site.count_neighbors(),
+            false => 0,
+        })
     }
 
     /// Records that this device may have joined another local network.

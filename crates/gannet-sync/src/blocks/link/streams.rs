@@ -38,7 +38,6 @@ pub(super) struct Streams {
     pub repositories: BTreeSet<RepositoryId>,
     /// The repositories whose late roots were planned since their last `Barrier`.
     late_repositories: BTreeSet<RepositoryId>,
-    is_disabled: bool,
 }
 
 /// The roots of sent operations whose blocks no plan has taken, oldest first.
@@ -60,9 +59,6 @@ impl Link {
         budget: StreamBudget,
         select_new: SelectNewRoots,
     ) {
-        if self.streams.is_disabled {
-            return;
-        }
         if self.is_initiator {
             self.streams.repositories.insert(repository);
         }
@@ -92,15 +88,6 @@ impl Link {
             (roots.announced).push((Vec::new(), Box::new(|ids| ids)));
             self.retry_stream(repository);
         }
-    }
-
-    /// Withdraws every stream, because the peer skips them.
-    pub fn disable_streams(&mut self) {
-        self.streams = Streams {
-            is_disabled: true,
-            ..Streams::default()
-        };
-        self.offerer.withdraw_streamed();
     }
 
     pub fn list_streaming_repositories(&self) -> impl Iterator<Item = RepositoryId> {

@@ -212,13 +212,6 @@ impl Offerer {
         }
     }
 
-    /// Calls [`Self::offer_again`] for every streamed root.
-    pub fn withdraw_streamed(&mut self) {
-        for (repository, id) in std::mem::take(&mut self.streamed) {
-            self.offer_again(repository, &[id]);
-        }
-    }
-
     /// As [`Self::mark_changed`], at `time` unless that is called earlier.
     pub fn mark_changed_at(&mut self, repository: RepositoryId, time: Duration) {
         self.postponed.insert(repository);

@@ -198,19 +198,12 @@ impl World {
         while !self.connections[index].is_silent
             && let Some(delivery) = self.connections[index].ends[side].arrived.pop_front()
         {
-            let skips_streams =
-                self.nodes[self.connections[index].ends[1 - side].node].skips_streams;
             let bytes = match delivery {
-                Delivery::Message(bytes)
-                    if !(skips_streams && Message::is_part_of_stream(&bytes)) =>
-                {
-                    bytes
-                }
-                Delivery::Operations(repository, roots) if !skips_streams => {
+                Delivery::Message(bytes) => bytes,
+                Delivery::Operations(repository, roots) => {
                     self.deliver_operations(index, 1 - side, repository, roots);
                     continue;
                 }
-                _ => continue,
             };
             let message = Message::decode(bytes).unwrap();
             let receiver = &mut self.connections[index].ends[1 - side];

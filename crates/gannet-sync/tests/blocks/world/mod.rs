@@ -64,8 +64,6 @@ pub struct Node {
     pub storage: MemoryStorage,
     pub engine: Engine,
     pub behavior: Behavior,
-    /// Whether it skips streams, as release 0.2.0 does.
-    pub skips_streams: bool,
     pub has_corrupted: bool,
     sent_block_count: u64,
     /// Counts restarts, so that the jobs of a killed process are discarded.
@@ -155,7 +153,6 @@ impl World {
             storage: MemoryStorage::new(self.rng.random()),
             engine: Engine::new(mode, self.rng.random()),
             behavior: Behavior::Honest,
-            skips_streams: false,
             has_corrupted: false,
             sent_block_count: 0,
             generation: 0,
@@ -356,11 +353,6 @@ impl World {
             .arrived
             .push_back(Delivery::Message(message.encode()));
         self.deliver(connection, side);
-    }
-
-    /// Does what the initiator does when its responder turns out to lack streams.
-    pub fn disable_streams(&mut self, connection: usize) {
-        self.update_end(connection, 0, Engine::disable_streams);
     }
 
     pub fn set_upload_paused(&mut self, connection: usize, is_paused: bool) {

@@ -49,6 +49,8 @@ pub(super) struct Observations {
     pub throttling: SetOnce<Throttling>,
     /// Set by its handshake: the server, or the proxy.
     pub next_hop: SetOnce<super::local_address::NextHop>,
+    /// Set by a handshake over UDP.
+    pub udp_handshake_time: SetOnce<Instant>,
     /// Set by a stream's handshake.
     pub socket: SetOnce<Weak<socket2::Socket>>,
     /// Set when it has ended.

@@ -1,5 +1,6 @@
 //! Opening connections to one server: the choice of a route, and probes while there is none.
 
+mod credit;
 mod fallback;
 mod local_address;
 mod options;
@@ -29,6 +30,7 @@ use crate::{
     ByteCounters, Confirmation, Connection, Identity, LinkBytes, MAX_DELAY_ALLOWANCE, PathTiming,
     TransportError, early_data::spawn_connection, udp::LinkExpectation, url::RemoteUrl,
 };
+use credit::ProbeCredit;
 pub use fallback::ConnectionEnd;
 use fallback::Fallback;
 pub use options::{DialOptions, Persistence, Protocol, Route, RouteMemory};
@@ -66,8 +68,7 @@ pub struct Dialer {
     is_answer_shared: bool,
     /// Whether such a connection has failed since the last handshake, so that the neighbor may have another uplink.
     has_shared_answer_failed: bool,
-    /// How long the latest wait for an absent server took.
-    previous_outage: Option<Duration>,
+    credit: ProbeCredit,
 }
 
 /// Reads the state of a [`Dialer`] while another task uses it.
@@ -92,6 +93,8 @@ struct Server {
     timing: Mutex<PathTiming>,
     /// The traffic of probes, which belongs to no connection.
     probe_counters: ByteCounters,
+    /// Makes a running handshake probe at once.
+    probe_request: Notify,
 }
 
 /// Opens one connection with [`Dialer::connect`] and the environment's settings.
@@ -155,6 +158,7 @@ impl Dialer {
             resolved_addresses: Mutex::default(),
             timing: Mutex::default(),
             probe_counters: ByteCounters::default(),
+            probe_request: Notify::new(),
         };
         Ok(Self {
             counters: server.probe_counters.create_sibling(),
@@ -167,7 +171,7 @@ impl Dialer {
             neighbor_count: 0,
             is_answer_shared: false,
             has_shared_answer_failed: false,
-            previous_outage: None,
+            credit: ProbeCredit::default(),
         })
     }
 
@@ -251,8 +255,8 @@ impl Dialer {
     ) {
         let (mut prober, no_request) = (Prober::new(self.server.clone()), Notify::new());
         prober.delay_streams(schedule::compute_stream_delay(self.failure_count));
-        self.previous_outage
-            .inspect(|&outage| prober.expect_return(outage));
+        let speedup = self.credit.start_wait();
+        prober.set_speedup(speedup);
         let start_time = Instant::now();
         let (mut deadline, mut on_error) =
             (Instant::now() + timeout.min(MAX_TIMEOUT), Some(on_error));
@@ -287,9 +291,8 @@ impl Dialer {
             };
             let error = match event {
                 Ok(Event::Answered(answer)) => {
-                    if prober.find_probe_gap(&answer).is_some() {
-                        self.previous_outage = Some(start_time.elapsed());
-                    }
+                    let is_outage = prober.find_probe_gap(&answer).is_some();
+                    (self.credit).end_wait(speedup, start_time.elapsed(), is_outage);
                     return *self.probe_result.get_mut() = Some((prober, answer));
                 }
                 Ok(Event::Resolved) => continue,
@@ -388,7 +391,14 @@ impl Dialer {
             let next_hop = *self.fallback.observations.next_hop.wait().await;
             local_address::detect_address_change(next_hop, &self.counters).await;
         };
+        let forward_probe_requests = async {
+            loop {
+                probe_request.notified().await;
+                self.server.probe_request.notify_waiters();
+            }
+        };
         tokio::select! {
+            () = forward_probe_requests => {}
             () = address_change => {}
             () = self.fallback.wait_for_protocol_change(&self.server, udp_retry_delay) => {}
             Some(outage) = futures_util::future::OptionFuture::from(outage) => {
@@ -416,6 +426,10 @@ impl Dialer {
     pub fn record_end(&mut self, end: ConnectionEnd) -> bool {
         let memory = self.get_handle().get_memory();
         *self.server.memory.lock() = memory;
+        // The keepalives of a stream use the whole budget.
+        if let Some(time) = self.fallback.observations.udp_handshake_time.get() {
+            self.credit.record_connection(time.elapsed());
+        }
         self.fallback
             .record_end(&self.server, end, self.outage.get().is_some());
         (self.counters, self.outage) =

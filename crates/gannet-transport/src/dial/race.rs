@@ -52,6 +52,8 @@ const PREFERRED_TCP_TIMEOUT: Duration = Duration::from_secs(5);
 const TCP_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The round trips for which TCP may be silent after losses. Four retransmission timeouts take about this long.
 const TCP_ALLOWED_ROUND_TRIP_COUNT: u32 = 32;
+/// The wait after a lost first flight doubles with each loss behind a queue, and with every eighth other one.
+const UNQUEUED_BACKOFF_STEP: f64 = 1.0 / 8.0;
 /// While streams receive nothing, the host name is resolved at this interval.
 const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -93,7 +95,8 @@ struct Flight {
     /// When the latest copy of the first flight left.
     start_time: Instant,
     monitor: udp::PathMonitor,
-    loss_count: u32,
+    /// The next probe follows the latest copy after 2 to this power, in seconds.
+    backoff_exponent: f64,
 }
 
 /// A running handshake over TCP or HTTPS.
@@ -151,6 +154,7 @@ impl Race {
     }
 
     async fn wait_for_winner(mut self) -> Result<Established, TransportError> {
+        let server = self.plan.server.clone();
         loop {
             let has_deadline = self.flights.is_empty()
                 || self.plan.is_answer_shared
@@ -171,6 +175,7 @@ impl Race {
                     Event::Answered(answer) => self.handle_answer(answer)?,
                     Event::Unreachable(error) => return Err(error),
                 },
+                () = server.probe_request.notified() => self.probe_for_lost_flight(),
                 Some(()) = OptionFuture::from(tcp_time.map(sleep_until)) => self.start_waiting_tcp(),
                 Some(()) = OptionFuture::from(check_time.map(sleep_until)) => self.check_silent_streams(),
                 () = sleep_until(self.deadline), if has_deadline => {
@@ -181,6 +186,14 @@ impl Race {
                     });
                 }
             }
+        }
+    }
+
+    /// Probes if a first flight is overdue, because a neighbor has shown that the link works.
+    fn probe_for_lost_flight(&mut self) {
+        let round_trip = self.plan.expectation.round_trip.unwrap_or_default();
+        if (self.flights.iter()).any(|flight| flight.start_time.elapsed() > 2 * round_trip) {
+            self.prober.add_udp_probe();
         }
     }
 
@@ -263,9 +276,16 @@ impl Race {
                     .monitor
                     .declare_first_flight_lost(probe_time.into_std());
                 flight.start_time = Instant::now();
-                flight.loss_count += 1;
-                self.prober
-                    .delay_route(route, Duration::from_secs(1 << flight.loss_count.min(8)));
+                // Without a queue, the loss was an outage or a busy server, and not the flight's own doing.
+                let has_queue =
+                    !(self.plan.server.memory.lock()).matches_round_trip(answer.round_trip);
+                flight.backoff_exponent += if has_queue {
+                    1.0
+                } else {
+                    UNQUEUED_BACKOFF_STEP
+                };
+                let delay = Duration::from_secs_f64(flight.backoff_exponent.min(8.0).exp2());
+                self.prober.delay_route(route, delay);
                 // A full queue drops a flight and passes a SYN. TCP would then keep that queue full.
                 self.extend_tcp_wait();
             }
@@ -337,7 +357,7 @@ impl Race {
             route,
             start_time: Instant::now(),
             monitor,
-            loss_count: 0,
+            backoff_exponent: 0.0,
         });
         self.prober.record_flight(route);
         self.extend_tcp_wait();
@@ -435,6 +455,7 @@ impl Race {
         let is_automatic = plan.server.options.protocol == Protocol::Auto;
         if let Some(flight) = flight {
             flight.monitor.publish_timing(&plan.timing);
+            drop(plan.observations.udp_handshake_time.set(Instant::now()));
             *plan.server.last_socket.lock() = Some(flight.monitor.1.clone());
             if is_automatic {
                 drop(plan.observations.choice.set(Choice::Udp {

@@ -7,7 +7,7 @@ use super::Route;
 
 const UNMETERED_INTERVAL: Duration = Duration::from_secs(1);
 /// The first intervals of a likely route double from this, since most outages are short.
-const FIRST_INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const FIRST_INTERVAL: Duration = Duration::from_millis(200);
 /// So many rejections of the preferred route do not slow its probes, since its server is probably restarting.
 const RESTART_REJECTION_COUNT: u32 = 20;
 /// A TCP probe ends before the kernel repeats its SYN, unless the round trip needs longer.
@@ -18,9 +18,6 @@ const LONG_STREAM_LIFETIME: Duration = Duration::from_millis(3900);
 const UDP_LIFETIMES: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(300)];
 /// An unlikely route is probed too rarely to wait for a long probe, so each lasts until the second repeated SYN.
 const UNLIKELY_LIFETIME: Duration = Duration::from_millis(1950);
-/// After an outage up to this long, the next gets this many probes in each such time, for twice that time.
-const MAX_SHORT_OUTAGE: Duration = Duration::from_secs(25);
-const PROBES_PER_SHORT_OUTAGE: u32 = 20;
 /// Probes behind an unanswered first flight slow to this fraction of its age, because they share its queue.
 const PENDING_AGE_DIVISOR: u32 = 12;
 const MAX_PENDING_INTERVAL: Duration = Duration::from_secs(30);
@@ -102,19 +99,6 @@ impl ProbeHistory {
     }
 }
 
-/// Returns for how long an outage after one of `previous_outage` gets more probes, and their interval.
-/// They cost at most about as much as one reconnection.
-pub(super) fn plan_short_outage(
-    previous_outage: Duration,
-    round_trip: Duration,
-) -> Option<(Duration, Duration)> {
-    let interval = (previous_outage / PROBES_PER_SHORT_OUTAGE)
-        .max(FIRST_INTERVAL)
-        .max(round_trip / 2);
-    (previous_outage <= MAX_SHORT_OUTAGE)
-        .then_some((2 * PROBES_PER_SHORT_OUTAGE * interval, interval))
-}
-
 /// Returns the shortest interval of probes while a first flight of this `age` is unanswered.
 pub(crate) fn compute_pending_interval(age: Duration) -> Duration {
     (age / PENDING_AGE_DIVISOR).clamp(Duration::from_secs(2), MAX_PENDING_INTERVAL)
@@ -171,15 +155,6 @@ mod tests {
             let lifetime = history.compute_lifetime(Duration::from_millis(20));
             assert!(lifetime > Duration::from_secs(3), "{history:?}");
         }
-    }
-
-    #[test]
-    fn short_outage_adds_at_most_40_probes_to_the_next() {
-        let [seconds, milliseconds] = [Duration::from_secs, Duration::from_millis];
-        let plan_outage = |length| plan_short_outage(seconds(length), milliseconds(50));
-        assert_eq!(plan_outage(2), Some((seconds(8), milliseconds(200))));
-        assert_eq!(plan_outage(10), Some((seconds(20), milliseconds(500))));
-        assert_eq!(plan_outage(60), None);
     }
 
     #[test]

@@ -13,8 +13,9 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{
     Protocol, Route, Server,
+    credit::Speedup,
     probe::{Answer, run_probe},
-    schedule::{ProbeHistory, Rank, compute_pending_interval, plan_short_outage},
+    schedule::{FIRST_INTERVAL, ProbeHistory, Rank, compute_pending_interval},
 };
 use crate::{DEFAULT_HTTPS_PORT, TransportError, resolve::resolve_host};
 
@@ -26,6 +27,9 @@ const FAILED_RESOLUTION_INTERVAL: Duration = Duration::from_millis(2900);
 /// The kernel repeats the SYN of a connection's first dial often enough for this long.
 const KERNEL_RETRY_PERIOD: Duration = Duration::from_secs(8);
 
+/// The intervals have stopped doubling after this many probes. Neighbors notice an outage together, so the next
+/// interval is a random part of its length. N of them then find the link's return (N + 1) / 2 times as fast as one.
+const PHASE_PROBE_COUNT: u32 = 5;
 /// More than can leave before the answer to one arrives.
 const MAX_RECENT_PROBES: usize = 32;
 /// A proxy gets a new request for an absent server only every 12 s, so each stays open until the next.
@@ -55,8 +59,10 @@ pub(super) struct Prober {
     /// When the resolver, TCP or the proxy first failed.
     rejection_time: Option<Instant>,
     is_unreachable: bool,
-    /// Until when the previous outage would have ended, with a margin, and the longest interval of probes meanwhile.
-    expected_return: Option<(Instant, Duration)>,
+    /// Until when the preferred route is probed faster, and by which factor.
+    speedup: Option<(Instant, f64)>,
+    /// The part of its interval after which the [`PHASE_PROBE_COUNT`]th probe is followed by the next.
+    phase: f64,
     /// The timeout of the connection that these probes are for.
     connect_timeout: Option<Duration>,
     /// Since when a first flight over UDP is unanswered.
@@ -101,7 +107,8 @@ impl Prober {
             resolution_error: None,
             rejection_time: None,
             is_unreachable: false,
-            expected_return: None,
+            speedup: None,
+            phase: f64::from(getrandom::u32().unwrap_or(u32::MAX)) / f64::from(u32::MAX),
             connect_timeout: None,
             flight_time: None,
             failed_addresses: Vec::new(),
@@ -134,10 +141,9 @@ impl Prober {
         }
     }
 
-    /// Probes the preferred route more often while an outage as short as `previous_outage` may end.
-    pub fn expect_return(&mut self, previous_outage: Duration) {
-        self.expected_return = plan_short_outage(previous_outage, self.server.get_round_trip())
-            .map(|(duration, interval)| (Instant::now() + duration, interval));
+    /// Applies `speedup` to the preferred route, from now on.
+    pub fn set_speedup(&mut self, speedup: Option<Speedup>) {
+        self.speedup = speedup.map(|speedup| (Instant::now() + speedup.duration, speedup.factor));
     }
 
     /// Forgets earlier failures, and gives the first probe of each route the `timeout` of a connection.
@@ -418,12 +424,17 @@ impl Prober {
             .flight_time
             .map(|time| probe_time.saturating_duration_since(time));
         let history = self.describe_candidate(candidate);
-        let interval = match self.expected_return {
-            Some((end, interval)) if probe_time < end && history.rank == Rank::Preferred => {
-                interval.min(history.compute_interval())
-            }
-            _ => history.compute_interval(),
-        };
+        let mut interval = history.compute_interval();
+        if let Some((end, factor)) = self.speedup
+            && probe_time < end
+            && history.rank == Rank::Preferred
+        {
+            let min_interval = FIRST_INTERVAL.max(self.server.get_round_trip() / 2);
+            interval = interval.div_f64(factor).max(min_interval).min(interval);
+        }
+        if candidate.is_udp() && candidate.probe_count == PHASE_PROBE_COUNT {
+            interval = interval.mul_f64(self.phase);
+        }
         let interval = interval.max(age.map_or(Duration::ZERO, compute_pending_interval));
         Some(candidate.earliest_time.max(probe_time + interval))
     }

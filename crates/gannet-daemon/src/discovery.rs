@@ -107,6 +107,11 @@ impl Browser {
                 else {
                     return;
                 };
+                if !keys.contains_key(&service.fullname) {
+                    // That device then finds this one at once. Its query and the answer each wait up to 50 ms.
+                    // mdns-sd sends a record at most once per second, and fails only if it has stopped or is overloaded.
+                    let _ = self.service.register(self.announcement.clone());
+                }
                 (self.handle_event)(DiscoveryEvent::Found(key, address));
                 keys.insert(service.fullname, key)
             }

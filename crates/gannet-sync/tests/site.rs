@@ -15,6 +15,7 @@ const REPOSITORY: RepositoryId = RepositoryId::ZERO;
 const PATH: Path = Path {
     round_trip: Duration::from_millis(600),
     capacity: Some([256 * 1024; 2]),
+    min_rate: None,
 };
 
 /// Connects the neighbor `key`, which has reached the relay with `join_number`.
@@ -328,19 +329,19 @@ fn agreed_leader_starts_without_a_wait_on_the_answer_to_its_follower() {
 }
 
 #[test]
-fn absent_leader_costs_40_ms_and_then_follows_its_replacement() {
+fn absent_leader_costs_a_quarter_of_a_round_trip_and_then_follows_its_replacement() {
     let mut devices = form_site(KEYS);
     let relay = add_relay(&mut devices[0].0);
-    assert!(poll_at(&mut devices[0].0, relay, 2039).starts.is_empty());
+    assert!(poll_at(&mut devices[0].0, relay, 2149).starts.is_empty());
     assert!(
-        !poll_at(&mut devices[0].0, relay, 2040).starts[0]
+        !poll_at(&mut devices[0].0, relay, 2150).starts[0]
             .1
             .is_follower
     );
     exchange_messages(&mut devices, KEYS);
     let relay = add_relay(&mut devices[1].0);
     assert!(
-        poll_at(&mut devices[1].0, relay, 2050).starts[0]
+        poll_at(&mut devices[1].0, relay, 2160).starts[0]
             .1
             .is_follower
     );
@@ -427,4 +428,49 @@ fn media_yields_to_the_work_of_a_neighbor_for_about_half_the_time_at_most() {
     assert_eq!(count_yielded_seconds(|second| second % 40 < 15), 150);
     assert_eq!(count_yielded_seconds(|_| true), 200);
     assert!(count_yielded_seconds(|second| second % 10 > 0) <= 220);
+}
+
+#[test]
+fn first_neighbor_ends_the_wait_for_a_search() {
+    let mut site = Scheduler::new(LOCAL_KEY);
+    site.await_discovery(PATH.round_trip);
+    let relay = add_relay(&mut site);
+    assert_eq!(
+        site.find_first_flight_time(relay),
+        Some(PATH.round_trip / 2)
+    );
+    site.set_time(Duration::from_millis(10));
+    site.add_remote(KEYS[0], [], RemoteKind::Neighbor, Path::default());
+    assert_eq!(poll_at(&mut site, relay, 110).starts.len(), 1);
+}
+
+#[test]
+fn follower_that_reaches_the_relay_first_starts_no_local_exchange() {
+    let [(mut site, link), _] = form_site(KEYS);
+    site.request_exchanges(link, [REPOSITORY], Cause::ForeignOperations);
+    add_relay(&mut site);
+    assert!(site.poll_plan(link).starts.is_empty());
+    assert_eq!(poll_at(&mut site, link, 2150).starts.len(), 1);
+}
+
+#[test]
+fn follower_without_a_capacity_takes_its_timeouts_from_its_connection() {
+    for (min_rate, expected) in [(None, true), (Some(256_000), false)] {
+        let mut site = Scheduler::new(LOCAL_KEY);
+        add_neighbor(&mut site, KEYS[0], 1);
+        let path = Path {
+            capacity: None,
+            ..PATH
+        };
+        let relay = site.add_remote(RELAY_KEY, [REPOSITORY], RemoteKind::Relay, path);
+        site.set_min_rate(relay, min_rate);
+        let deferrals = [0, 5000].map(|time_ms| {
+            site.set_time(Duration::from_millis(time_ms));
+            let mut activity = Activity::default();
+            activity.upload.has_unanswered_work = true;
+            site.handle_message(KEYS[0], 1, Message::Activity(activity));
+            site.poll_plan(relay).defers_offers
+        });
+        assert_eq!(deferrals, [true, expected], "{min_rate:?}");
+    }
 }

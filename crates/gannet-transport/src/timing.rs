@@ -11,6 +11,8 @@ use tokio::time::Instant;
 
 /// The most that measurements add to a timeout.
 pub const MAX_DELAY_ALLOWANCE: Duration = Duration::from_secs(20 * 60);
+/// A packet may wait behind this many bytes of others, which a flow cannot see before it is answered.
+pub(crate) const MAX_QUEUE_BYTES: f64 = 256_000.0;
 /// A timeout is at least this many times the longest recent silence that ended.
 const SILENCE_FACTOR: u32 = 3;
 /// A silence is recent for this many times its own length.
@@ -96,6 +98,12 @@ impl PathTiming {
         let delay = state.allowance?.delay.min(MAX_DELAY_ALLOWANCE);
         let minimum = (SILENCE_FACTOR * state.get_recent_silence()).min(MAX_DELAY_ALLOWANCE);
         Some(idle_timeout.saturating_add(delay).max(minimum))
+    }
+
+    /// Returns the bytes per second that the timeouts allow for in the slower direction, or `None` during the handshake.
+    pub fn get_min_rate(&self) -> Option<u64> {
+        let delay = self.get_allowance()?.delay.max(Duration::from_secs(1));
+        Some((MAX_QUEUE_BYTES / delay.as_secs_f64()) as u64)
     }
 
     /// Returns the time without a received byte after which the peer counts as unreachable.

@@ -46,6 +46,12 @@ impl Scheduler {
         let rank = self.get_rank();
         let relays = (self.remotes.values())
             .filter(|remote| remote.is_relay() && remote.entries.contains_key(repository));
+        // A device that reaches a relay just before its leader would take itself for that relay's leader.
+        let handover_deadlines =
+            (relays.clone()).filter_map(|relay| self.find_handover_deadline(relay, repository));
+        if let Some(time) = handover_deadlines.max().filter(|time| *time > self.now) {
+            return Decision::Wait(time);
+        }
         let mut scopes = relays.map(Some).chain([None]);
         if scopes
             .any(|relay| (self.iter_candidates(repository, relay)).all(|other| other.rank < rank))

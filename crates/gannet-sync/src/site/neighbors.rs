@@ -10,14 +10,14 @@ use std::{
 use gannet_core::{PeerKey, RepositoryId, RepositoryPrefix};
 
 use super::{
-    HEARTBEAT_INTERVAL, RemoteId, RemoteKind, Scheduler,
+    HEARTBEAT_INTERVAL, Path, RemoteId, RemoteKind, Scheduler,
     entry::Role,
     message::{
         Activity, MAX_REMOTE_COUNT, MAX_REPOSITORY_COUNT, MOVES_CONTENT, MOVES_OPERATIONS, Message,
         ProbeAnswer,
     },
     scheduler::Remote,
-    timing::{DISCOVERY_DELAY, MAX_ANSWER_AGE, MAX_SHARED_ROUND_TRIP, MESSAGE_DELAY},
+    timing::{DISCOVERY_DELAY, MAX_ANSWER_AGE, MAX_SHARED_ROUND_TRIP},
 };
 use crate::blocks::UploadState;
 
@@ -87,7 +87,7 @@ impl Scheduler {
 
     /// Delays the choice of leaders on a path with `round_trip` while a search may still find neighbors.
     pub fn await_discovery(&mut self, round_trip: Duration) {
-        self.await_neighbors(DISCOVERY_DELAY.min(round_trip / 2));
+        self.formation_deadline = self.now + DISCOVERY_DELAY.min(round_trip / 2);
     }
 
     /// Takes a message from the accepted connection `connection_id` of the device `key`. Later connections
@@ -239,7 +239,7 @@ impl Scheduler {
     ///
     /// This device then takes an even number above every neighbor's, as in Lamport's bakery algorithm, so it displaces
     /// only a leader with a lower rate limit. If it led before the outage, it yields only to a neighbor that is busy.
-    pub(super) fn join_site(&mut self) {
+    pub(super) fn join_site(&mut self, path: Path) {
         for remote in self.remotes.values_mut() {
             remote.sent.knows_uplink = false;
         }
@@ -247,8 +247,8 @@ impl Scheduler {
         for (_, other) in self.iter_announcements() {
             max_sequence = max_sequence.max(other.join_number & JOIN_SEQUENCE_MASK);
             // A neighbor stops waiting for this device before a later answer would reach it.
-            let may_lead =
-                has_led(other.join_number) || self.now > other.uplink_time + MESSAGE_DELAY / 2;
+            let may_lead = has_led(other.join_number)
+                || self.now > other.uplink_time + path.get_handover_timeout() / 2;
             has_leader |= may_lead
                 && !other.remotes.is_empty()
                 && (!has_led(self.join_number) || other.activity != Activity::default());
@@ -267,11 +267,17 @@ impl Scheduler {
         }
     }
 
-    /// Returns whether a neighbor of a higher rank has `repository`, and has yet to connect to any relay after an outage.
-    pub(super) fn expects_leader(&self, repository: &RepositoryId) -> bool {
-        self.iter_candidates(repository, None).any(|other| {
+    /// Returns until when this device waits for a neighbor of a higher rank that has `repository`, and has yet to
+    /// connect to any relay after an outage. The wait starts with its own connection to `relay`.
+    pub(super) fn find_handover_deadline(
+        &self,
+        relay: &Remote,
+        repository: &RepositoryId,
+    ) -> Option<Duration> {
+        let expects_leader = self.iter_candidates(repository, None).any(|other| {
             other.rank > self.get_rank() && self.announcements[&other.key].remotes.is_empty()
-        })
+        });
+        expects_leader.then(|| relay.start_time + relay.path.get_handover_timeout())
     }
 
     /// Returns the high bits of the join number: 0 without a rate limit, and more for a lower limit.
@@ -290,10 +296,6 @@ impl Scheduler {
             self.join_number -= 1;
             self.handle_remote_change(true);
         }
-    }
-
-    pub(super) fn await_neighbors(&mut self, delay: Duration) {
-        self.formation_deadline = self.formation_deadline.max(self.now + delay);
     }
 
     /// Iterates over the statements of the neighbors that are connected in both directions.
@@ -347,7 +349,8 @@ impl Scheduler {
                 token: (remote.token).filter(|_| self.now < remote.start_time + MAX_ANSWER_AGE)?,
             })
         };
-        let answers = self.remotes.values().filter_map(describe);
+        let relays = self.remotes.values().filter(|remote| remote.is_relay());
+        let answers = relays.filter_map(describe);
         answers.take(MAX_REMOTE_COUNT).collect()
     }
 

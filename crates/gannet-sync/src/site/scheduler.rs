@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    mem::take,
+    mem::{replace, take},
     time::Duration,
 };
 
@@ -14,6 +14,7 @@ use super::{
     entry::{Entry, Request, Role, State},
     message::ProbeAnswer,
     neighbors::{Announcement, INITIAL_JOIN_NUMBER, SentMessages},
+    timing::CONNECTION_DELAY,
     uploads::Upload,
 };
 use crate::session::ExchangeOptions;
@@ -146,8 +147,9 @@ impl Scheduler {
         path: Path,
     ) -> RemoteId {
         match kind {
-            RemoteKind::Relay => self.join_site(),
-            RemoteKind::Neighbor => self.await_neighbors(super::timing::CONNECTION_DELAY),
+            RemoteKind::Relay => self.join_site(path),
+            // The neighbors that one search finds connect together, so the first ends the wait for it.
+            RemoteKind::Neighbor => self.formation_deadline = self.now + CONNECTION_DELAY,
         }
         self.last_id += 1;
         self.known_keys.insert(key);
@@ -193,6 +195,13 @@ impl Scheduler {
     pub fn set_token(&mut self, id: RemoteId, token: Option<[u8; 8]>) {
         if let Some(remote) = self.remotes.get_mut(&id) {
             remote.token = token;
+        }
+    }
+
+    /// Sets [`Path::min_rate`] of the remote `id`.
+    pub fn set_min_rate(&mut self, id: RemoteId, min_rate: Option<u64>) {
+        if let Some(remote) = self.remotes.get_mut(&id) {
+            self.wakeups.has_roots |= replace(&mut remote.path.min_rate, min_rate) != min_rate;
         }
     }
 

@@ -30,6 +30,9 @@ pub struct Path {
     pub round_trip: Duration,
     /// The download and upload rates in bytes per second, if they were measured.
     pub capacity: Option<[u64; 2]>,
+    /// The bytes per second that the connection's own timeouts allow for, once it is established.
+    /// A follower measures no capacity, but its relay states that of the leader.
+    pub min_rate: Option<u64>,
 }
 
 impl Path {
@@ -52,6 +55,12 @@ impl Path {
         ((self.round_trip.as_secs_f64() * rate as f64) as usize).max(16 * 1024)
     }
 
+    /// Returns how long a device that has reached the relay waits for the agreed leader to do so too.
+    /// A second leader would cost about a round trip.
+    pub(super) fn get_handover_timeout(self) -> Duration {
+        MESSAGE_DELAY.max(self.round_trip / 4)
+    }
+
     /// Returns how long a leader waits for its first exchanges with its neighbors.
     pub(super) fn get_levelling_timeout(self) -> Duration {
         (self.round_trip / 2).min(2 * HEARTBEAT_INTERVAL)
@@ -64,7 +73,8 @@ impl Path {
 
     /// Returns how long a device waits for a neighbor that reports activity to move `byte_count` bytes.
     pub(super) fn get_progress_timeout(self, byte_count: u64) -> Duration {
-        let rate = (self.capacity).map_or(ASSUMED_RATE, |[download, upload]| download.min(upload));
+        let remembered_rate = (self.capacity).map(|[download, upload]| download.min(upload));
+        let rate = remembered_rate.or(self.min_rate).unwrap_or(ASSUMED_RATE);
         let transfer_ms = byte_count.min(u32::MAX.into()) * 1000 / rate.max(1);
         self.get_silence_timeout() + self.round_trip + Duration::from_millis(transfer_ms)
     }

@@ -16,7 +16,7 @@ use super::{
     message::MOVES_OPERATIONS,
     neighbors::Candidate,
     scheduler::{Decision, Remote},
-    timing::{MESSAGE_DELAY, SEGMENT_ALLOWANCE_BYTES},
+    timing::SEGMENT_ALLOWANCE_BYTES,
 };
 use crate::session::ExchangeOptions;
 
@@ -205,8 +205,7 @@ impl Scheduler {
         request: &Request,
     ) -> Option<Duration> {
         let (path, start_time) = (relay.path, relay.start_time);
-        let handover_deadline =
-            (self.expects_leader(repository)).then(|| start_time + MESSAGE_DELAY);
+        let handover_deadline = self.find_handover_deadline(relay, repository);
         if path.is_fast() {
             return handover_deadline;
         }

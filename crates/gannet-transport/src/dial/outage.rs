@@ -125,7 +125,10 @@ async fn wait_for_missing_answer(
             if is_handshaking || counters.get_bytes_received() != received_bytes {
                 continue 'restart;
             }
-            if counters.get_bytes_sent() > sent_bytes + ignored_bytes {
+            // Without a route, the packets of a UDP connection do not count as sent.
+            if counters.get_bytes_sent() > sent_bytes + ignored_bytes
+                || timing.get_overdue_time().is_some()
+            {
                 due_time = due_time.into_iter().chain([Instant::now()]).min();
             }
         }

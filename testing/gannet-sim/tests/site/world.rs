@@ -180,6 +180,7 @@ impl Scenario {
             device.path = Path {
                 round_trip: self.round_trip,
                 capacity: Some([self.download_rate, self.download_rate / 4].map(u64::from)),
+                min_rate: None,
             };
             for (other, secret) in secrets
                 .iter()

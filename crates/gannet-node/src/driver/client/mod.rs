@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::{
     BlockLane, ConnectionError, ConnectionState, Hello, LaneSender, PartyKind, Peer, RetryPolicy,
-    Subscription, Wire, WireEndpoints,
+    Subscription, Wire, WireEndpoints, WireStatus,
     remote::{Backoff, MAX_SLOW_RETRY_DELAY, RemoteContext, SLOW_RETRY_DELAY},
     runner::SessionRunner,
     server::{merge_results, send_close_reason, wait_for_link_error},
@@ -30,7 +30,7 @@ use super::{
     turns::TurnGuard,
 };
 use crate::blocks::LinkHandle;
-use gannet_transport::Dialer;
+use gannet_transport::{Dialer, PathTiming};
 
 /// The idle timeouts after which a live connection that fell back to TCP is replaced, to try UDP again.
 const FALLBACK_TIMEOUT_FACTOR: u32 = 30;
@@ -57,6 +57,7 @@ struct Client<'a> {
     /// The site lane, until `site` is started.
     site_sender: Option<LaneSender>,
     path: Path,
+    wire_status: Arc<WireStatus>,
     /// The token in the answer to this device's own probe.
     address_token: Option<[u8; 8]>,
     is_local: bool,
@@ -234,7 +235,9 @@ async fn run_initiator(
         path: Path {
             round_trip: round_trip.unwrap_or_default(),
             capacity,
+            min_rate: None,
         },
+        wire_status: endpoints.status.clone(),
         address_token,
         is_local,
         defers_offers: false,
@@ -415,6 +418,8 @@ impl Client<'_> {
         for (repository, count) in session.take_follower_progress() {
             site.update(|site, id| site.record_progress(id, &repository, count));
         }
+        let min_rate = (self.wire_status.get_timing()).and_then(PathTiming::get_min_rate);
+        site.update(|site, id| site.set_min_rate(id, min_rate));
         let plan = site.poll_plan();
         if let Some(link) = &self.link {
             if replace(&mut self.defers_offers, plan.defers_offers) != plan.defers_offers {

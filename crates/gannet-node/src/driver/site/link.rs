@@ -42,9 +42,13 @@ impl SiteLink {
         sender: LaneSender,
     ) -> Self {
         let (is_neighbor, wakeup) = (kind == RemoteKind::Neighbor, Arc::new(Notify::new()));
-        let query = (service.discovery_query.get())
-            .filter(|_| !is_neighbor && !service.update(|site| site.has_formed()));
+        // The local network may have returned with the uplink. A query finds only neighbors that are not known.
+        let is_forming = !is_neighbor && !service.update(|site| site.has_formed());
+        let query = service.discovery_query.get().filter(|_| is_forming);
         query.inspect(|query| query());
+        if is_forming {
+            service.request_probes();
+        }
         let id = service.update(|site| {
             if query.is_some()
                 && site.count_neighbors() == 0

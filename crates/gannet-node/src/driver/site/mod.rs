@@ -88,7 +88,7 @@ impl SiteService {
     pub fn count_senders(&self, round_trip: Duration) -> usize {
         let path = Path {
             round_trip,
-            capacity: None,
+            ..Path::default()
         };
         self.update(|site| match path.is_fast() && !site.has_formed() {
             true => site.count_neighbors(),

@@ -6,7 +6,7 @@ use super::{
     Flow, IDLE_TIMEOUT, Role,
     frame::{Body, Frame},
 };
-use crate::timing::{Allowance, MAX_DELAY_ALLOWANCE};
+use crate::timing::{Allowance, MAX_DELAY_ALLOWANCE, MAX_QUEUE_BYTES};
 
 /// The first ping after stream data, which finds a server that restarted before it answered.
 const FIRST_KEEPALIVE_DELAY: Duration = Duration::from_secs(1);
@@ -19,8 +19,6 @@ const KEEPALIVE_INTERVAL: RangeInclusive<Duration> =
 /// The step is small, so that the interval passes a NAT's timeout again only about once an hour.
 const INITIAL_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(29);
 const KEEPALIVE_STEP: Duration = Duration::from_millis(30);
-/// A packet may wait behind this many bytes of others, which a flow cannot see before it is answered.
-pub(super) const MAX_QUEUE_BYTES: f64 = 256_000.0;
 /// Pings and their answers leave room for this many bytes of each flow on the link, so they take about 5% of it.
 const BYTES_PER_PING: f64 = 2500.0;
 /// So many pings fit the delay allowance, so that a few lost ones end no connection.

@@ -9,8 +9,8 @@ use super::{
     Flow, MAX_DATAGRAM_BYTES, PACKET_BYTES,
     congestion::MAX_JUMP_WINDOW_BYTES,
     frame::{Ack, Arrival},
-    liveness::MAX_QUEUE_BYTES,
 };
+use crate::timing::MAX_QUEUE_BYTES;
 
 /// The most packets that a client can ask for at once. They fit the usual smallest queue.
 pub(crate) const MAX_ANSWER_PACKETS: u8 = 30;

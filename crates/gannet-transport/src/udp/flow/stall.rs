@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use super::{Flow, Role, TYPICAL_QUEUE_BYTES, liveness::MAX_QUEUE_BYTES};
+use super::{Flow, Role, TYPICAL_QUEUE_BYTES};
+use crate::timing::MAX_QUEUE_BYTES;
 
 /// A wait of this time plus [`STALL_ROUND_TRIP_COUNT`] round trips is not explained by random loss.
 const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(1500);

@@ -249,10 +249,16 @@ fn unusual_names_are_exported_and_unusable_ones_change_nothing() {
     let expected = alice.read_files();
     assert_eq!(export_files(&environment, &alice, "v1"), expected);
     let occupied = bob.home.to_str().unwrap();
-    for (path, message) in [
+    let in_other_home = bob.directory.join("inside");
+    let drive = environment.get_path("drive");
+    let mount = Mount::create_tmpfs("size=1m", &drive);
+    let mut cases = vec![
         ("inside", "in a working directory"),
+        (in_other_home.to_str().unwrap(), "in a working directory"),
         (occupied, "not empty"),
-    ] {
+    ];
+    cases.extend((mount.as_ref()).map(|_| (drive.to_str().unwrap(), "a mount point")));
+    for (path, message) in cases {
         (alice.run(&["export", path, "--at", "v1"]).assert_status(1))
             .assert_stderr_contains(message);
     }

@@ -14,7 +14,9 @@ use rayon::prelude::*;
 
 use super::StateError;
 use crate::{
-    Error, FileEntry, Repository, Result, Tree, network::EventCallback, workdir::resolve_directory,
+    Error, FileEntry, Repository, Result, Tree,
+    network::EventCallback,
+    workdir::{Workdir, resolve_directory},
 };
 
 const MANIFEST_NAME: &str = "SHA256SUMS";
@@ -94,11 +96,19 @@ impl Repository {
     fn check_target(&self, target: &Path) -> Result<()> {
         let configs = self.get_device().get_registry().load()?;
         let mut roots = (configs.values()).filter_map(|config| config.working_directory.as_ref());
+        // The marker also shows the working directories of other homes.
+        let has_marker = |root| matches!(Workdir::read_marker(root), Ok(Some(_)));
+        let is_mount_point = || Directory::open(target)?.is_mount_point();
         let reason = match fs::read_dir(target).map(|mut entries| entries.next()) {
-            _ if roots.any(|root| target.starts_with(root)) => {
+            _ if roots.any(|root| target.starts_with(root))
+                || target.ancestors().any(has_marker) =>
+            {
                 "it is in a working directory, whose next commit would add the export"
             }
             Ok(Some(_)) => "it is not empty",
+            Ok(None) if is_mount_point().unwrap_or(false) => {
+                "it is a mount point, which no rename can replace; name a new directory inside it"
+            }
             Err(error) if error.kind() == io::ErrorKind::NotADirectory => "it is no directory",
             Err(error) if error.kind() != io::ErrorKind::NotFound => {
                 return Err(Error::from_io("list", target)(error));

@@ -9,7 +9,6 @@ mod ui;
 
 use std::process::ExitCode;
 
-use clap::Parser;
 use tracing::level_filters::LevelFilter;
 
 use crate::{
@@ -18,7 +17,8 @@ use crate::{
 };
 
 fn main() -> ExitCode {
-    let arguments = Arguments::try_parse().unwrap_or_else(|error| error::exit_with_usage(&error));
+    let arguments =
+        Arguments::parse_with_grouped_help().unwrap_or_else(|error| error::exit_with_usage(&error));
     let global = &arguments.global;
     if global.verbose {
         ui::start_logging(LevelFilter::DEBUG, global.json);

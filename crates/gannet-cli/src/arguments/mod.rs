@@ -2,6 +2,7 @@
 //! `docs/commands.md`.
 
 mod files;
+mod help;
 mod invitations;
 mod network;
 mod organization;

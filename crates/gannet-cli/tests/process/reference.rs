@@ -22,6 +22,26 @@ fn command_reference_matches_the_help_text() {
 }
 
 #[test]
+fn help_lists_each_command_once_in_a_group() {
+    let environment = Environment::new();
+    let alice = environment.create_device("alice");
+    let help = alice.run_ok(&["--help"]).get_text();
+    let reference = alice.run_ok(&["generate-reference"]).get_text();
+    let headings = reference.lines();
+    for heading in headings.filter_map(|line| line.strip_prefix("## gannet ")) {
+        let prefix = format!("  {} ", heading.split(' ').next().unwrap());
+        let count = help
+            .lines()
+            .filter(|line| line.starts_with(&prefix))
+            .count();
+        assert_eq!(count, 1, "{heading} in {help}");
+    }
+    for expected in ["\nSyncing:\n  sync ", "--home <DIR>", "\nExit status:\n"] {
+        assert!(help.contains(expected), "{expected:?} in {help}");
+    }
+}
+
+#[test]
 fn completions_and_manual_pages_cover_the_commands() {
     let environment = Environment::new();
     let alice = environment.create_device("alice");

@@ -1,4 +1,4 @@
-//! The tasks of `docs/quick-start.md` beyond syncing: members, drives, selection and remotes.
+//! The tasks of `docs/guide.md` beyond syncing: members, drives, selection and remotes.
 
 use std::{fs, io::Write};
 

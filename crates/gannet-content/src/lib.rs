@@ -18,6 +18,7 @@ mod matcher;
 #[cfg(any(test, fuzzing))]
 mod memory_blocks;
 mod pool;
+mod random_access;
 mod reader;
 mod rebuild;
 mod storage;
@@ -41,6 +42,7 @@ pub use matcher::ChunkMatcher;
 #[cfg(any(test, fuzzing))]
 pub(crate) use memory_blocks::MemoryBlocks;
 pub use pool::{get_thread_pool, set_thread_pool};
+pub use random_access::ContentIndex;
 pub use reader::read_blocks;
 pub use rebuild::{TrialSink, list_retained_blocks, rebuild_blocks, rebuild_moved_blocks};
 pub use storage::{BlockSink, BlockSource};

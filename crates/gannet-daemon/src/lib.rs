@@ -8,6 +8,7 @@ mod control;
 mod debounce;
 mod discovery;
 mod events;
+mod gateway;
 mod grants;
 mod mount_probe;
 mod open_files;
@@ -50,6 +51,8 @@ pub struct DaemonOptions {
     pub uses_discovery: bool,
     /// The loopback port of the status page, or `None` for no page. Port 0 is the home's own port.
     pub status_page_port: Option<u16>,
+    /// The options of the WebDAV gateway. Without them it runs only if the page has turned it on.
+    pub gateway: Option<gannet_gateway::GatewayOptions>,
 }
 
 /// Why a daemon could not start.
@@ -58,6 +61,9 @@ pub enum DaemonError {
     /// A call to the library failed.
     #[error(transparent)]
     Device(#[from] gannet::Error),
+    /// The gateway could not start.
+    #[error(transparent)]
+    Gateway(#[from] gannet_gateway::GatewayError),
     /// The home has a daemon.
     #[error("a daemon is already running on {}; stop it, or use another --home", home.display())]
     AlreadyRunning {
@@ -95,6 +101,7 @@ struct Services {
     device: Device,
     schedule: Arc<Schedule>,
     network: LiveNetwork,
+    gateway: parking_lot::Mutex<Option<gannet_gateway::Gateway>>,
     control: HomeControl,
 }
 
@@ -124,8 +131,10 @@ impl Daemon {
             device: device.clone(),
             schedule,
             network,
+            gateway: Default::default(),
             control,
         });
+        services.start_gateway(options.gateway.as_ref())?;
         monitored_services.get_or_init(|| Arc::downgrade(&services));
         let page = options
             .status_page_port
@@ -153,6 +162,7 @@ impl Daemon {
 
 impl Drop for Daemon {
     fn drop(&mut self) {
+        drop(self.services.gateway.lock().take());
         self.services.schedule.stop();
         // A panic of the supervisor has been printed.
         drop(self.supervisor.take().map(JoinHandle::join));

@@ -215,6 +215,20 @@ impl Format {
         })
     }
 
+    /// Returns the name and the keys of each table of the file `path` that has a key column.
+    pub(crate) fn list_keys(self, path: &Path) -> Result<Vec<(String, Vec<Key>)>> {
+        with_driver!(self, driver => {
+            let (dataset, mut keys) = (driver.open(path)?, Vec::new());
+            for table in driver.list_tables(std::slice::from_ref(&dataset))? {
+                if table.key_column.is_some() {
+                    let row_keys = Vec::from_iter(driver.list_row_keys(&dataset, &table)?);
+                    keys.push((table.name, row_keys));
+                }
+            }
+            Ok(keys)
+        })
+    }
+
     /// Returns whether both `paths` have the same row under each key for which the predicate that
     /// `select_table` returns for the name of its table is true.
     pub(crate) fn has_equal_rows<F: Fn(Key) -> bool>(

@@ -110,6 +110,19 @@ impl KeyChanges {
         self.maps.push(maps);
     }
 
+    /// Assumes a change of each key of the database `path`, as a later merge may change any of them.
+    pub fn from_all_keys(path: &Path) -> Result<Self> {
+        let mut maps = TableMaps::default();
+        for (table, keys) in Format::Sqlite.list_keys(path)? {
+            let pairs = keys.into_iter().map(|key| (key, key.wrapping_add(1)));
+            maps.set(&table, KeyMap::from_pairs(pairs));
+        }
+        Ok(Self {
+            maps: vec![maps],
+            roles: Vec::new(),
+        })
+    }
+
     /// Adds the key changes of `other`.
     pub fn add_changes(&mut self, other: Self) {
         self.maps.extend(other.maps);

@@ -4,6 +4,7 @@ pub mod author;
 pub mod change;
 pub mod content_tags;
 pub mod custody;
+pub mod editor;
 mod error;
 mod file_set;
 pub mod history;

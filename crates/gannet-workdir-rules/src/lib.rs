@@ -10,6 +10,7 @@
 //! | What is shown while the newest content is absent? | [`VersionGraph::list_intermediate_versions`] |
 //! | May an open database be updated? | [`VersionGraph::is_linear_update`] and [`may_reuse_keys`] |
 //! | Which base did a save come from? | [`find_origin`], among the [`EarlierBases`] |
+//! | Which base did a gateway's upload come from? | [`find_upload_origin`] |
 //! | Must the earlier bases be read for that? | [`RecordedSave::is_edit_of_current`], from the [`UpdateChanges`] |
 //! | Does a deletion supersede an unread update? | [`EarlierBases::protects_from_deletion`] |
 //! | Which missing file does a new one continue? | [`pair_paths`] |
@@ -35,7 +36,8 @@ pub use self::{
     naming::{LiveVersion, Named, select_named},
     origin::{
         Difference, MAX_COMPARED_BYTES, MAX_UNREDUCED_BYTES, MissingRecords, Origin, RecordedSave,
-        SaveEvidence, StaleSave, UpdateChanges, find_origin, is_mostly_shared, reduce_texts,
+        SaveEvidence, StaleSave, UpdateChanges, find_origin, find_upload_origin, is_mostly_shared,
+        reduce_texts,
     },
     renames::{PathMatch, pair_paths},
     rewrites::list_rewritten_paths,

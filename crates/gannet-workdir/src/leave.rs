@@ -71,12 +71,10 @@ impl FileManager<'_> {
             // After power loss, a marker would register the directory again.
             fs::sync_directory(path).map_err(WorkdirError::from_io("sync", path))?;
         }
-        // It is absent unless a file was merged.
-        let _ = fs::remove_dir_all(
-            device
-                .get_layout()
-                .get_repository_path(&id, VIEWS_EXTENSION),
-        );
+        // They are absent unless a file was merged, or the gateway was used.
+        for extension in [VIEWS_EXTENSION, crate::editor::EDITORS_EXTENSION] {
+            let _ = fs::remove_dir_all(device.get_layout().get_repository_path(&id, extension));
+        }
         drop(locked);
         drop(workdir);
         if let Some(path) = state_path {

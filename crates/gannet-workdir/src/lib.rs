@@ -21,6 +21,7 @@ mod destination;
 mod directories;
 mod displaced_files;
 mod durability;
+pub mod editor;
 mod equal_content;
 mod error;
 mod evict;

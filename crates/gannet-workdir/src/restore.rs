@@ -326,7 +326,7 @@ impl FileManager<'_> {
     }
 
     /// Stores the content of each of `views`, and returns the edits that the caller commits with `writer`.
-    fn import_views(
+    pub(super) fn import_views(
         &self,
         writer: &mut RepositoryWriter,
         views: Vec<(&FileEntry, Option<Base>)>,

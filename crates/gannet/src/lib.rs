@@ -25,6 +25,7 @@
 mod bundle;
 pub mod content;
 mod device;
+pub mod editor;
 mod error;
 #[cfg(fuzzing)]
 pub mod fuzzing;

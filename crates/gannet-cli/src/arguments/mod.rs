@@ -2,6 +2,7 @@
 //! `docs/commands.md`.
 
 mod files;
+mod gateway;
 mod help;
 mod invitations;
 mod network;
@@ -13,7 +14,9 @@ use std::path::PathBuf;
 
 use clap::{Args, ColorChoice, Parser, Subcommand};
 
-pub use self::{files::*, invitations::*, network::*, organization::*, releases::*, repository::*};
+pub use self::{
+    files::*, gateway::*, invitations::*, network::*, organization::*, releases::*, repository::*,
+};
 
 const EXIT_STATUS_HELP: &str = "\
 Exit status:
@@ -249,6 +252,9 @@ pub enum DeviceCommand {
     Bundle(BundleCommand),
     /// Watch working directories, commit and sync automatically, and serve peers
     Daemon(DaemonArguments),
+    /// Pair tablets and file managers with the daemon's WebDAV gateway
+    #[command(subcommand)]
+    Gateway(GatewayCommand),
     /// Start the daemon whenever this user logs in
     #[command(subcommand)]
     Autostart(AutostartCommand),

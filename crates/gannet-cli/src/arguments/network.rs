@@ -224,6 +224,8 @@ pub struct DaemonArguments {
     /// Serve no status page
     #[arg(long, conflicts_with = "status_port")]
     pub no_status_page: bool,
+    #[command(flatten)]
+    pub gateway: super::GatewayArguments,
 }
 
 #[derive(Debug, Subcommand)]
@@ -404,13 +406,13 @@ pub(super) fn parse_timeout(text: &str) -> Result<Duration, String> {
     }
 }
 
-fn parse_byte_count(text: &str) -> Result<u64, String> {
+pub(super) fn parse_byte_count(text: &str) -> Result<u64, String> {
     text.parse::<ByteSize>()
         .map(|size| size.as_u64())
         .map_err(|_| "expected a byte count such as 500000, 500kB or 2GiB".to_owned())
 }
 
-fn parse_address(text: &str) -> Result<SocketAddr, String> {
+pub(super) fn parse_address(text: &str) -> Result<SocketAddr, String> {
     text.to_socket_addrs()
         .map_err(|error| format!("{error}; expected HOST:PORT, such as 0.0.0.0:7447"))?
         .next()

@@ -132,6 +132,7 @@ fn build_json(entry: &LogEntry) -> Value {
         "kind": kind,
         "author": entry.author.to_string(),
         "author_name": entry.author_name,
+        "editor": entry.get_editor(),
         "time": get_payload(entry).map(|payload| payload.time_s),
         "message": message,
         "changes": changes,

@@ -10,6 +10,7 @@ mod demo;
 mod diff;
 mod fetch;
 mod files;
+mod gateway;
 mod invitations;
 mod log;
 mod members;
@@ -114,6 +115,7 @@ fn run_device_command(context: &mut Context, command: DeviceCommand) -> Result<(
         }) => bundles::create_bundle(context, &file, since, part_size),
         Bundle(BundleCommand::Apply { file }) => bundles::apply_bundle(context, &file),
         Daemon(arguments) => servers::run_daemon(context, &arguments),
+        Gateway(command) => gateway::run_gateway_command(context, command),
         Autostart(command) => autostart::run_autostart_command(context, command),
         Open { listen } => open::open_page(context, listen),
         StatusPage => servers::print_status_page_url(context),

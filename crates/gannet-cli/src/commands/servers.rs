@@ -111,6 +111,7 @@ pub fn run_daemon(context: &mut Context, arguments: &DaemonArguments) -> Result<
         listen_address: arguments.listen,
         uses_discovery: !arguments.no_discovery,
         status_page_port: (!arguments.no_status_page).then(|| arguments.status_port.unwrap_or(0)),
+        gateway: super::gateway::build_options(&arguments.gateway)?,
     };
     let daemon = Daemon::start_with_events(
         &context.device,
@@ -123,6 +124,9 @@ pub fn run_daemon(context: &mut Context, arguments: &DaemonArguments) -> Result<
         daemon::read_page_url(&context.device)?.filter(|_| io::stderr().is_terminal())
     {
         context.ui.print_note(format_args!("Status page: {url}"));
+    }
+    for endpoint in super::gateway::list_endpoints(context)? {
+        (context.ui).print_note(format_args!("Gateway: {}", endpoint.url));
     }
     tracing::info!("daemon started");
     stop_signals.wait();

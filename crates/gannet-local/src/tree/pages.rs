@@ -57,6 +57,8 @@ pub(super) enum Filter<'a> {
     All,
     /// Those at or below this path.
     Within(&'a TreePath),
+    /// Those directly in the directory whose path and trailing separator this is. It is empty for the root.
+    Children(&'a str),
     /// Those with a change above this position.
     ChangedAfter(u64),
     /// Those with a conflict, and those that occupy a possible conflict name.
@@ -87,6 +89,10 @@ impl<'a> Filter<'a> {
         match *self {
             // `0` is the character after `/`.
             Self::Within(prefix) => (prefix, Some(format!("{prefix}0"))),
+            Self::Children(prefix) => {
+                let directory = prefix.strip_suffix('/');
+                (prefix, directory.map(|path| format!("{path}0")))
+            }
             _ => ("", None),
         }
     }
@@ -104,6 +110,9 @@ impl<'a> Filter<'a> {
             Self::All => true,
             Self::Within(prefix) => {
                 matches!(path.strip_prefix(prefix.as_bytes()), Some([] | [b'/', ..]))
+            }
+            Self::Children(prefix) => {
+                (path.strip_prefix(prefix.as_bytes())).is_some_and(|name| !name.contains(&b'/'))
             }
             Self::ChangedAfter(position) => changed_position > position,
             Self::DirectoryMarkers => flags & FLAG_MARKER != 0,
@@ -124,8 +133,8 @@ impl<'a> Filter<'a> {
         };
         let (start, end) = self.get_range();
         let mut first_paths = match *self {
-            Self::All => query("true", &[]),
-            Self::Within(_) => query(
+            Self::All | Self::Children("") => query("true", &[]),
+            Self::Within(_) | Self::Children(_) => query(
                 "first_path >= (SELECT max(first_path) FROM pages WHERE first_path <= ?1)
                  AND first_path < ?2",
                 &[&start, &end],
@@ -140,6 +149,15 @@ impl<'a> Filter<'a> {
             ),
         }?;
         first_paths.sort_unstable();
+        if let Self::Children(prefix) = *self {
+            // A page that starts in the same subdirectory as its successor has no child.
+            let mut flags = Vec::from_iter(first_paths.windows(2).map(|pair| {
+                let length = (pair[0].strip_prefix(prefix)).and_then(|name| name.find('/'));
+                length.is_some_and(|length| pair[1].starts_with(&pair[0][..=prefix.len() + length]))
+            }))
+            .into_iter();
+            first_paths.retain(|_| flags.next() != Some(true));
+        }
         Ok(first_paths)
     }
 }

@@ -13,6 +13,7 @@ mod reduction;
 mod rows;
 #[cfg(test)]
 pub(crate) mod tests;
+mod upload;
 
 use std::io::Read;
 
@@ -22,6 +23,7 @@ use rawzip::{CompressionMethod, ZipArchive, ZipFileHeaderRecord, ZipSliceArchive
 pub use self::{
     changes::{Difference, RecordedSave, UpdateChanges},
     reduction::{MAX_UNREDUCED_BYTES, is_mostly_shared, reduce_texts},
+    upload::find_upload_origin,
 };
 use self::{
     columns::Tables,

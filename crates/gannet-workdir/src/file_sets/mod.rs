@@ -6,7 +6,7 @@
 mod checkout;
 mod commit;
 mod restore;
-mod shapefile;
+pub(super) mod shapefile;
 
 pub(super) use self::{
     checkout::fail_whole_sets,

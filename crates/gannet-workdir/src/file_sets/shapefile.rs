@@ -4,7 +4,7 @@ use std::io::Read;
 
 use gannet_platform::vfs::File;
 
-const FILE_CODE: u32 = 9994;
+pub const FILE_CODE: u32 = 9994;
 const HEADER_BYTES: u64 = 100;
 const INDEX_ENTRY_BYTES: u64 = 8;
 
@@ -16,7 +16,7 @@ struct Part {
 
 /// Returns whether the headers of the parts, which `open_part` opens by extension, contradict each
 /// other or the sizes. Files that only have the extensions of a shapefile never do.
-pub(super) fn is_inconsistent(open_part: impl Fn(&str) -> Option<File>) -> bool {
+pub fn is_inconsistent(open_part: impl Fn(&str) -> Option<File>) -> bool {
     let [shapes, index, table] = ["shp", "shx", "dbf"].map(|extension| {
         let file = open_part(extension)?;
         let mut words = [[0; 4]; 7];

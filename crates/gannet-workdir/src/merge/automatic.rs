@@ -204,6 +204,7 @@ impl FileManager<'_> {
 
     /// Like [`Self::update_views`], for the working files of `bases`.
     pub(crate) fn update_views_for(&self, bases: &dyn BaseSource, scope: ViewScope) -> Result<()> {
+        self.erase_purged_private_files()?;
         self.update_outcomes(bases, scope)?;
         ViewDirectory::new(self.repository)
             .prune_references(self.repository, || Ok(self.get_selection()?.is_compact()))

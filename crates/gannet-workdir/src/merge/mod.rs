@@ -2,6 +2,7 @@
 
 mod automatic;
 mod difference;
+mod editor_keys;
 mod held_keys;
 mod listing;
 mod other_files;
@@ -24,6 +25,7 @@ pub use self::{
 };
 pub(super) use self::{
     automatic::{Outcomes, ViewScope},
+    editor_keys::KeyCache,
     held_keys::KeyCheckFailures,
     resolution::EditedCopy,
     store::{VIEWS_EXTENSION, ViewDescriptions},

@@ -1,0 +1,171 @@
+//! An editor without a working directory: a client of the gateway, which reads and writes whole files.
+//! `docs/gateway.md` describes the behavior.
+//!
+//! A working directory records one base per file. An editor's files are out of reach, so it records each
+//! version that the client may have, and the content of an upload decides between them.
+
+mod bases;
+mod commit;
+mod directories;
+mod listing;
+mod origin;
+mod private_files;
+mod purges;
+mod reader;
+mod save;
+mod sets;
+mod state;
+
+use std::path::PathBuf;
+
+use gannet_content::Digest;
+use gannet_local::{FileEntry, LocalError, LocalRepository};
+use gannet_model::TreePath;
+use gannet_platform::vfs as fs;
+use parking_lot::Mutex;
+
+pub use self::{
+    directories::Transfer,
+    reader::FileReader,
+    save::{SaveOutcome, Upload, check_name},
+    state::EditorNotice,
+};
+use self::{purges::PurgedVersions, state::EditorState};
+use crate::{FileManager, ManageFiles, WorkdirError, filesystem::is_absent, merge::KeyCache};
+
+/// The directory with the state of each editor of a repository.
+pub(super) const EDITORS_EXTENSION: &str = "editors";
+
+/// The result of a call that changes files.
+pub type EditorResult<T> = Result<T, EditorError>;
+
+/// One client's access to one repository. Its calls block, and its changes take turns.
+pub struct Editor {
+    repository: LocalRepository,
+    id: u64,
+    name: String,
+    state: EditorState,
+    /// Held during each change.
+    caches: Mutex<Caches>,
+}
+
+#[derive(Default)]
+struct Caches {
+    purged: PurgedVersions,
+    keys: KeyCache,
+}
+
+/// What an editor sees at a path.
+#[derive(Clone, Debug)]
+pub enum Node {
+    Directory,
+    File(Box<EditorFile>),
+}
+
+/// A file that an editor sees.
+#[derive(Clone, Debug)]
+pub struct EditorFile {
+    pub path: TreePath,
+    /// The length of the content, in bytes.
+    pub size: u64,
+    /// The modification time, in nanoseconds since the Unix epoch.
+    pub mtime_ns: i64,
+    pub digest: Digest,
+    /// It is `None` for a private file, which only this editor sees.
+    entry: Option<FileEntry>,
+}
+
+/// Why a change was refused. Nothing has changed.
+#[derive(Debug, thiserror::Error)]
+pub enum EditorError {
+    #[error(transparent)]
+    Workdir(WorkdirError),
+    /// A working directory would never commit the path.
+    #[error("{path:?} has a reserved or ignored name, which is never synced")]
+    ReservedName { path: TreePath },
+    /// The upload has purged content, or may have been edited from it.
+    #[error(
+        "an admin purged the version of {path:?} that this client had; download the current file and repeat the edit"
+    )]
+    Purged { path: TreePath },
+    /// A deletion or a move would supersede an update that the client has not read.
+    #[error("{path:?} has changed since this client read it; download it again first")]
+    UnreadUpdate { path: TreePath },
+}
+
+impl Editor {
+    /// Opens the editor `id` of `repository`, and creates its state if necessary. The history calls it `name`.
+    pub fn open(
+        repository: &impl AsRef<LocalRepository>,
+        id: u64,
+        name: &str,
+    ) -> crate::Result<Self> {
+        let repository = repository.as_ref();
+        Ok(Self {
+            state: EditorState::open(&get_state_directory(repository, id))?,
+            repository: repository.clone(),
+            id,
+            name: name.to_owned(),
+            caches: Mutex::default(),
+        })
+    }
+
+    /// Deletes the state and the private files of the editor `id`.
+    pub fn remove(repository: &impl AsRef<LocalRepository>, id: u64) -> crate::Result<()> {
+        let repository = repository.as_ref();
+        for path in [
+            private_files::get_directory(repository, id)?,
+            get_state_directory(repository, id),
+        ] {
+            match fs::remove_dir_all(&path) {
+                Err(error) if is_absent(&error) => {}
+                result => result.map_err(WorkdirError::from_io("remove", &path))?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the recent uploads that the user should know about, oldest first.
+    pub fn list_notices(&self) -> crate::Result<Vec<EditorNotice>> {
+        let mut notices = self.state.list_notices()?;
+        notices.extend(self.list_incomplete_sets()?);
+        Ok(notices)
+    }
+
+    fn manage_files(&self) -> FileManager<'_> {
+        self.repository.manage_files()
+    }
+}
+
+impl From<FileEntry> for EditorFile {
+    fn from(entry: FileEntry) -> Self {
+        Self {
+            path: entry.path.clone(),
+            size: entry.size,
+            mtime_ns: entry.mtime_ns,
+            digest: *entry.content.get_digest(),
+            entry: Some(entry),
+        }
+    }
+}
+
+impl From<WorkdirError> for EditorError {
+    fn from(error: WorkdirError) -> Self {
+        Self::Workdir(error)
+    }
+}
+
+impl From<LocalError> for EditorError {
+    fn from(error: LocalError) -> Self {
+        Self::Workdir(error.into())
+    }
+}
+
+fn get_editors_directory(repository: &LocalRepository) -> PathBuf {
+    let layout = repository.get_device().get_layout();
+    layout.get_repository_path(&repository.get_id(), EDITORS_EXTENSION)
+}
+
+fn get_state_directory(repository: &LocalRepository, id: u64) -> PathBuf {
+    get_editors_directory(repository).join(format!("{id:016x}"))
+}

@@ -80,6 +80,7 @@ struct Counts {
     /// By [`Direction`].
     socket_bytes: [AtomicU64; 2],
     acknowledged_bytes: AtomicU64,
+    outcome_bytes: [AtomicU64; 2],
     missed_packet_count: AtomicU64,
     /// The TCP sockets whose acknowledged bytes the kernel counts. Several are open only while handshakes race.
     tcp_sockets: Mutex<Vec<Weak<Socket>>>,
@@ -100,9 +101,16 @@ impl ByteCounters {
         self.0.socket_bytes[Direction::Received as usize].load(Relaxed)
     }
 
-    /// Returns the stream bytes that UDP has sent again.
-    pub fn get_resent_bytes(&self) -> u64 {
-        self.0.link_bytes[Direction::Sent as usize][ByteKind::Retransmission as usize].load(Relaxed)
+    /// Returns the stream bytes in the UDP packets that were acknowledged, and in those that were lost. Their growth describes
+    /// the link now, whereas [`Self::get_delivered_bytes`] stalls at a lost packet, and retransmissions may follow seconds later.
+    pub fn get_outcome_bytes(&self) -> [u64; 2] {
+        (self.0.outcome_bytes.each_ref()).map(|count| count.load(Relaxed))
+    }
+
+    pub(crate) fn set_outcome_bytes(&self, byte_counts: [u64; 2]) {
+        for (count, byte_count) in self.0.outcome_bytes.iter().zip(byte_counts) {
+            count.store(byte_count, Relaxed);
+        }
     }
 
     /// Returns how many of the peer's UDP packets later ones have overtaken, and had not arrived then.

@@ -172,6 +172,7 @@ impl Endpoint {
                 .saturating_sub(self.received_packet_count);
             self.counters.set_missed_packet_count(missed_count);
             let (timeline, snapshot) = (self.counters.get_timeline(), self.flow.take_snapshot());
+            self.counters.set_outcome_bytes(snapshot.outcome_bytes);
             self.activity.record_arrival(timeline, arrival, snapshot);
             self.counters.add_counts(Direction::Received, counts);
         }

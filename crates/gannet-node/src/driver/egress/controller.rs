@@ -4,7 +4,7 @@ use std::time::Duration;
 
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
-/// The mean loss of the sites above which the link counts as full. Field links lose 1 or 2%.
+/// The median loss of the sites above which the link counts as full. Field links lose 1 or 2%.
 const LOSS_THRESHOLD: f64 = 0.05;
 /// The losses of fewer sites may be those of their own links.
 const MIN_SITE_COUNT: usize = 16;
@@ -16,7 +16,7 @@ const PEAK_DECAY: f64 = 0.9999;
 /// The limit as a part of the capacity: while queues drain, and then.
 const DRAINING_FRACTION: f64 = 0.5;
 const CRUISING_FRACTION: f64 = 0.92;
-/// Losses that outlast so many samples of draining have another cause.
+/// Losses that outlast the backlog by so many samples have another cause.
 const MAX_DRAINING_COUNT: u32 = 12;
 /// The limit grows with the cube of the samples in which it held something back, and has doubled after this many:
 /// at first, and once two measurements of the capacity agree within [`CAPACITY_TOLERANCE`].
@@ -31,10 +31,12 @@ pub(super) struct Sample {
     /// The bytes per second that arrived.
     pub delivery_rate: f64,
     pub site_count: usize,
-    /// The mean of the sites' fractions, so that no single site decides.
+    /// The median of the sites' fractions, so that no single site decides.
     pub loss_fraction: f64,
     /// Whether the limit held something back.
     pub has_demand: bool,
+    /// Whether much more arrived than was written, so that the link still carries what was written before the limit.
+    pub has_backlog: bool,
 }
 
 #[derive(Debug, Default)]
@@ -103,7 +105,7 @@ impl RateController {
             Phase::Draining { sample_count } => {
                 self.capacity = self.capacity.max(rate);
                 Phase::Draining {
-                    sample_count: sample_count + 1,
+                    sample_count: sample_count + u32::from(!sample.has_backlog),
                 }
             }
             _ if is_lossy && rate >= MIN_CAPACITY.max(MIN_PEAK_FRACTION * self.peak_rate) => {
@@ -148,6 +150,7 @@ mod tests {
                 site_count: 100,
                 loss_fraction,
                 has_demand: sent_rate < demand,
+                has_backlog: false,
             });
             sums = [sums[0] + delivery_rate, sums[1] + loss_fraction];
         }
@@ -180,6 +183,25 @@ mod tests {
         let controller = &mut RateController::default();
         let [rate, _] = simulate_link(controller, [250e6, 50e6, 0.1], 2400);
         assert!(rate > 0.99 * 50e6, "{rate}");
+    }
+
+    #[test]
+    fn losses_of_a_long_backlog_do_not_end_the_limit() {
+        let controller = &mut RateController::default();
+        for _ in 0..4 * MAX_DRAINING_COUNT {
+            controller.handle_sample(Sample {
+                delivery_rate: 250e6,
+                site_count: 100,
+                loss_fraction: 0.4,
+                has_demand: true,
+                has_backlog: true,
+            });
+        }
+        let [rate, loss_fraction] = simulate_link(controller, [250e6, 500e6, 0.0], 40);
+        assert!(
+            rate > 0.85 * 250e6 && loss_fraction < 0.02,
+            "{rate} {loss_fraction}"
+        );
     }
 
     #[test]

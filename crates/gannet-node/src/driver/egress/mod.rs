@@ -85,6 +85,8 @@ struct State {
     waiting: ServiceQueue<Arc<Sender>>,
     /// What the limit permits now. It is negative after a write that exceeded its turn.
     credit_bytes: i64,
+    /// What was written under the limit since the last sample.
+    written_bytes: u64,
     has_deferred_turn: bool,
     is_running: bool,
 }
@@ -99,6 +101,7 @@ impl Egress {
                 sampled: Vec::new(),
                 waiting: ServiceQueue::new(SMALL_SERVICE_BYTES),
                 credit_bytes: 0,
+                written_bytes: 0,
                 has_deferred_turn: false,
                 is_running: false,
             }),
@@ -228,15 +231,24 @@ impl State {
             totals != previous
         });
         let has_demand = std::mem::take(&mut self.has_deferred_turn);
-        directions.map(|(delivered_bytes, sites)| {
+        let has_backlog = directions[0].0 > std::mem::take(&mut self.written_bytes) * 5 / 4;
+        let [outgoing, incoming] = directions.map(|(delivered_bytes, sites)| {
             let losses = (sites.values()).map(|[sent, lost]| *lost as f64 / *sent as f64);
             Sample {
                 delivery_rate: delivered_bytes as f64 / elapsed.as_secs_f64(),
                 site_count: sites.len(),
                 loss_fraction: compute_median(losses.collect()),
                 has_demand,
+                has_backlog: false,
             }
-        })
+        });
+        [
+            Sample {
+                has_backlog,
+                ..outgoing
+            },
+            incoming,
+        ]
     }
 
     /// Adds what `limit` has permitted in the last `elapsed`, and spends it on turns.
@@ -270,15 +282,17 @@ impl Sender {
     /// Returns the bytes that were delivered, sent and lost, toward the peer and from it.
     fn read_totals(&self) -> [[u64; 3]; 2] {
         let counters = &self.counters;
-        let (sent_bytes, received_bytes) =
-            (counters.get_bytes_sent(), counters.get_bytes_received());
-        let [delivered_bytes, arrived_bytes] = match self.has_own_socket {
-            true => [sent_bytes, received_bytes],
-            false => counters.get_delivered_bytes(),
+        let received_bytes = counters.get_bytes_received();
+        let ([delivered_bytes, lost_bytes], arrived_bytes) = match self.has_own_socket {
+            true => ([counters.get_bytes_sent(), 0], received_bytes),
+            false => (
+                counters.get_outcome_bytes(),
+                counters.get_delivered_bytes()[1],
+            ),
         };
         let missed_bytes = counters.get_missed_packet_count() * PACKET_BYTES;
         [
-            [delivered_bytes, sent_bytes, counters.get_resent_bytes()],
+            [delivered_bytes, delivered_bytes + lost_bytes, lost_bytes],
             [arrived_bytes, received_bytes + missed_bytes, missed_bytes],
         ]
     }
@@ -333,6 +347,7 @@ impl EgressAccount {
         let (byte_count, is_waiting) = (byte_count as i64, sender.is_waiting.load(Relaxed));
         let service = &mut *sender.service.lock();
         service.amount += byte_count as u64;
+        state.written_bytes += byte_count as u64;
         let prepaid_bytes = self.remaining_bytes * i64::from(self.is_prepaid && !is_waiting);
         state.credit_bytes -= (byte_count - prepaid_bytes).max(0);
         if is_waiting {
@@ -394,6 +409,7 @@ mod tests {
             site_count: 100,
             loss_fraction: 0.3,
             has_demand: false,
+            has_backlog: false,
         };
         for _ in 0..2 {
             egress.state.lock().controller.handle_sample(sample);

@@ -45,6 +45,8 @@ pub(super) struct SentPackets {
     overtaken: VecDeque<(Duration, SentPacket)>,
     lost_numbers: VecDeque<u64>,
     in_flight_bytes: usize,
+    /// The stream bytes in the packets that were acknowledged, and in those that were declared lost.
+    pub outcome_bytes: [u64; 2],
     reorder_window: Duration,
     round_trip: Option<RoundTrip>,
     decided_count: f64,
@@ -136,7 +138,7 @@ impl SentPackets {
                 continue;
             }
             self.in_flight_bytes -= packet.size;
-            self.count_outcome(false);
+            self.count_outcome(&packet, false);
             self.mtu.record_delivery(packet.size);
             if packet.number == ack.arrival.number {
                 self.update_round_trip(now.saturating_sub(packet.time).saturating_sub(ack.delay));
@@ -164,7 +166,7 @@ impl SentPackets {
             .filter(|&deadline| deadline <= now)?;
         let (_, packet) = self.overtaken.pop_front()?;
         self.in_flight_bytes -= packet.size;
-        self.count_outcome(true);
+        self.count_outcome(&packet, true);
         self.lost_numbers.truncate(MAX_REMEMBERED_LOSSES - 1);
         self.lost_numbers.push_front(packet.number);
         Some(packet)
@@ -174,7 +176,9 @@ impl SentPackets {
         self.reorder_window.max(MIN_REORDER_WINDOW)
     }
 
-    fn count_outcome(&mut self, is_lost: bool) {
+    fn count_outcome(&mut self, packet: &SentPacket, is_lost: bool) {
+        self.outcome_bytes[usize::from(is_lost)] +=
+            (packet.span.as_ref()).map_or(0, |span| span.range.end - span.range.start);
         let decay = 1.0 - 1.0 / LOSS_MEMORY_PACKETS;
         self.decided_count = self.decided_count * decay + 1.0;
         self.lost_count = self.lost_count * decay + f64::from(is_lost);

@@ -11,6 +11,8 @@ pub(in crate::udp) struct Snapshot {
     pub sent_offset: u64,
     pub acknowledged_offset: u64,
     pub received_offset: u64,
+    /// The outgoing stream's bytes in acknowledged packets, and in lost ones.
+    pub outcome_bytes: [u64; 2],
     /// Whether only the pacer or the congestion window holds stream bytes back.
     pub has_backlog: bool,
     /// Whether the peer's latest packet stated that more bytes are to arrive.
@@ -27,6 +29,7 @@ impl Flow {
             sent_offset: self.send_buffer.get_sent_offset(),
             acknowledged_offset: self.send_buffer.get_acknowledged_offset(),
             received_offset: self.receive_buffer.get_contiguous_offset(),
+            outcome_bytes: self.sent_packets.outcome_bytes,
             has_backlog: self.send_buffer.peek_span(MAX_DATAGRAM_BYTES).is_some(),
             has_peer_backlog: self.has_peer_backlog,
             latest_round_trip: self.sent_packets.get_round_trip().map(|rtt| rtt.latest),

@@ -137,7 +137,7 @@ impl MetricSources {
     fn register_samples(&self, registry: &mut Registry) {
         let traffic: Vec<_> = self.mirrors.iter().map(Remote::get_counters).chain([&*self.counters]).collect();
         let sum = |select: fn(&TrafficCounters) -> u64| traffic.iter().copied().map(select).sum::<u64>();
-        let blocks = self.node.get_blocks().map(|service| service.get_progress()).unwrap_or_default();
+        let blocks = self.node.get_blocks().map(|service| service.get_totals()).unwrap_or_default();
         for (name, help, value) in [
             ("sent_bytes", "Bytes written to sockets", sum(|counters| counters.bytes_sent.get())),
             ("received_bytes", "Bytes read from sockets", sum(|counters| counters.bytes_received.get())),

@@ -163,6 +163,11 @@ impl BlockService {
         self.0.update(|state| state.engine.check_damage());
     }
 
+    /// Returns [`Engine::get_totals`]. Unlike [`Self::get_progress`], it does not delay a relay with many connections.
+    pub fn get_totals(&self) -> Progress {
+        self.0.lock().engine.get_totals()
+    }
+
     /// Returns the state of all transfers.
     pub fn get_progress(&self) -> Progress {
         self.0.update(|state| state.engine.get_progress())

@@ -49,7 +49,9 @@ pub struct Engine {
     failed_repositories: BTreeSet<RepositoryId>,
     links_awaiting_write: BTreeSet<LinkId>,
     woken: BTreeSet<LinkId>,
-    detached_sent_bytes: u64,
+    sent_bytes: u64,
+    /// The error of the latest failed write, and the first link that was attached after it.
+    write_error: Option<(BlockStorageError, LinkId)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,7 +79,8 @@ impl Engine {
             failed_repositories: BTreeSet::new(),
             links_awaiting_write: BTreeSet::new(),
             woken: BTreeSet::new(),
-            detached_sent_bytes: 0,
+            sent_bytes: 0,
+            write_error: None,
         }
     }
 
@@ -136,7 +139,6 @@ impl Engine {
         if let Some(time) = link.timer {
             self.timers.remove(&(time, Timer::Link(id)));
         }
-        self.detached_sent_bytes += link.server.sent_bytes;
         self.shared.scheduler.remove_source(id);
         self.apply_effects();
     }
@@ -372,6 +374,9 @@ impl Engine {
                 link.active_at = shared.scheduler.now;
             }
         });
+        if let Some(Message::Data { piece, .. } | Message::StreamData { piece }) = &message {
+            self.sent_bytes += piece.len() as u64;
+        }
         self.woken.remove(&id);
         Ok(message)
     }
@@ -471,6 +476,7 @@ impl Engine {
     pub fn get_report(&self, id: LinkId) -> Option<LinkReport> {
         let link = self.links.get(&id)?;
         let (refused_root_count, refusal) = link.offerer.summarize_refusals();
+        let write_error = (self.write_error.as_ref()).filter(|(_, next_id)| id < *next_id);
         let mut report = LinkReport {
             sent_bytes: link.server.sent_bytes,
             refused_root_count,
@@ -481,13 +487,24 @@ impl Engine {
             unstored_repositories: link
                 .offerer
                 .list_refused_repositories(OfferResult::StorageFailed),
-            storage_error: link.storage_error.clone(),
+            storage_error: write_error
+                .map(|(error, _)| error)
+                .or(link.storage_error.as_ref())
+                .cloned(),
             has_reported_loss: link.has_reported_loss,
             awaits_budget: link.offerer.awaits_budget(),
             ..LinkReport::default()
         };
         self.shared.scheduler.fill_report(id, &mut report);
         Some(report)
+    }
+
+    /// Returns [`Self::get_progress`] without the flows, the sources and the offered bytes, which take a pass over every link.
+    pub fn get_totals(&self) -> Progress {
+        Progress {
+            sent_bytes: self.sent_bytes,
+            ..self.shared.scheduler.get_totals()
+        }
     }
 
     /// Returns the state of all transfers.
@@ -514,11 +531,7 @@ impl Engine {
                 .unwrap_or(now);
         Progress {
             upload,
-            sent_bytes: self.detached_sent_bytes
-                + links
-                    .clone()
-                    .map(|link| link.server.sent_bytes)
-                    .sum::<u64>(),
+            sent_bytes: self.sent_bytes,
             offered_bytes: links
                 .flat_map(|link| <[_; 2]>::from(link.offerer.sum_offered_bytes()))
                 .fold(0, u64::saturating_add),
@@ -737,9 +750,7 @@ impl Engine {
         self.send_receipts(receipts, result.revision);
         if let Some(error) = &result.error {
             // The write may have held acknowledgements of any link.
-            self.links
-                .values_mut()
-                .for_each(|link| link.storage_error = Some(error.clone()));
+            self.write_error = Some((error.clone(), LinkId(self.next_link_id)));
         }
         // The first retry is immediate, and the timer covers each failure until it fires.
         if result.has_lost_acknowledgements

@@ -116,6 +116,20 @@ fn invalidation_whose_write_failed_is_not_concealed_by_a_later_revision() {
 }
 
 #[test]
+fn failed_write_is_reported_only_on_the_connections_that_were_open() {
+    let mut world = World::new(14);
+    let (device, relay, file) = lose_file_by_snapshot(&mut world, 0);
+    let [neighbor] = world.add_devices();
+    let earlier = world.connect(device, neighbor, SHAPE);
+    world.settle(&[earlier]);
+    world.nodes[device].storage.fail_next_write();
+    world.connect(device, relay, SHAPE);
+    world.wait_for_file(relay, &file);
+    assert!(world.get_report(earlier).storage_error.is_some());
+    assert_eq!(world.sync(device, relay, SHAPE).storage_error, None);
+}
+
+#[test]
 fn root_is_uploaded_on_the_same_connection_after_the_write_of_an_invalidation_failed() {
     let mut world = World::new(14);
     let (device, relay, file) = lose_file_by_snapshot(&mut world, 0);

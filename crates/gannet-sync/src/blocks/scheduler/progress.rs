@@ -4,15 +4,20 @@ use super::{HolderState, Root, Scheduler, Source};
 use crate::blocks::{Flow, LinkId, Progress};
 
 impl Scheduler {
+    pub fn get_totals(&self) -> Progress {
+        Progress {
+            remaining_download_bytes: self.sum_roots(Root::get_missing_bytes),
+            ..self.totals.clone()
+        }
+    }
+
+    /// Returns the sum of `measure` over the active roots, and the bytes of the wants that are not listed yet.
+    fn sum_roots(&self, measure: impl Fn(&Root) -> u64) -> u64 {
+        let unlisted = (self.repositories.values()).map(|entry| entry.pass.unlisted_bytes);
+        sum_bytes(self.roots.values().map(measure).chain(unlisted))
+    }
+
     pub fn get_progress(&self) -> Progress {
-        let unlisted_bytes = sum_bytes(
-            self.repositories
-                .values()
-                .map(|entry| entry.pass.unlisted_bytes),
-        );
-        let sum_roots = |measure: &dyn Fn(&Root) -> u64| {
-            sum_bytes(self.roots.values().map(measure).chain([unlisted_bytes]))
-        };
         let sources = self.sources.values();
         let partial_bytes = sources
             .clone()
@@ -25,10 +30,10 @@ impl Scheduler {
                 .map(|source| source.streams.get_missing_bytes()),
         );
         Progress {
-            remaining_download_bytes: sum_roots(&Root::get_missing_bytes),
             download: Flow {
                 transferred_bytes: sources.clone().map(|source| source.received_bytes).sum(),
-                remaining_bytes: sum_roots(&|root| self.estimate_available_bytes(root))
+                remaining_bytes: self
+                    .sum_roots(|root| self.estimate_available_bytes(root))
                     .saturating_sub(partial_bytes)
                     .max(streamed_bytes),
                 ..Flow::default()
@@ -37,7 +42,7 @@ impl Scheduler {
                 .filter(|source| !source.flights.is_empty() && !source.meter.is_stalled())
                 .map(|source| (source.peer, source.meter.estimate_rate(self.now)))
                 .collect(),
-            ..self.totals.clone()
+            ..self.get_totals()
         }
     }
 

@@ -2,12 +2,16 @@
 //!
 //! Each peer key has an account, which every poll of its tasks is charged to. An account runs until it has
 //! used up its turn. Whenever the runtime has nothing else to do, the waiting account that has used the least
-//! time gets another. `journal/relay-overload.md` has the measurements.
+//! time gets another. Work that can wait starts in background turns, which get an eighth of a busy thread's time.
+//! `journal/relay-overload.md` has the measurements.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::HashMap,
     future::poll_fn,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     task::{Poll, Waker},
     time::{Duration, Instant},
 };
@@ -29,12 +33,12 @@ const MAX_CHARGE_NS: u64 = 1_000_000;
 const SMALL_SERVICE_NS: u64 = 5_000_000;
 /// A longer wait for a turn shows that the thread is overloaded: about 1,000 accounts then wait, and their acknowledgements with them.
 const MAX_WAIT: Duration = Duration::from_secs(2);
-/// With fewer waiting accounts, a long wait shows only that the thread was paused.
-const MIN_OVERLOAD_ACCOUNT_COUNT: usize = 64;
-/// The tasks that one background turn starts. Each sends an update, so together they take about [`TURN_NS`].
-const BACKGROUND_TASKS_PER_TURN: usize = 8;
-/// While accounts wait too, one in so many turns is a background turn.
-const BACKGROUND_TURN_PERIOD: u64 = 8;
+/// With so many waiting accounts the thread is congested. With fewer, a long wait shows only that it was paused.
+const MIN_CONGESTED_ACCOUNT_COUNT: usize = 64;
+/// The bounds on what a background turn without an estimate is expected to cost.
+const BACKGROUND_COST_NS: [u64; 2] = [TURN_NS / 8, 8 * TURN_NS];
+/// A busy thread starts background work for its time divided by this.
+const BACKGROUND_SHARE_DIVISOR: u64 = 8;
 
 tokio::task_local! {
     static CURRENT_ACCOUNT: CpuAccount;
@@ -51,13 +55,16 @@ pub struct CpuAccount(Option<Arc<Account>>);
 struct Queue {
     accounts: Mutex<HashMap<PeerKey, Weak<Account>>>,
     waiting: Mutex<ServiceQueue<Arc<Account>>>,
-    /// The tasks that wait for a background turn.
-    background: Mutex<VecDeque<oneshot::Sender<()>>>,
+    /// The tasks that wait for a background turn, each with its expected cost in nanoseconds.
+    background: Mutex<ServiceQueue<(oneshot::Sender<()>, u64)>>,
+    /// What all accounts were charged since the last turn.
+    charged_ns: Arc<AtomicU64>,
     has_changed: Arc<Notify>,
 }
 
 struct Account {
     queue: Weak<Queue>,
+    queue_charged_ns: Arc<AtomicU64>,
     balance: Mutex<Balance>,
 }
 
@@ -66,6 +73,8 @@ struct Balance {
     service: Service,
     /// What is left of the latest turn.
     remaining_ns: u64,
+    /// What was charged since the last background turn without an estimate, if there was one.
+    background_ns: Option<u64>,
     /// The tasks that wait for the next turn. The account is in `Queue::waiting` unless it is empty.
     wakers: Vec<Waker>,
 }
@@ -76,7 +85,8 @@ impl FairQueue {
         let queue = Arc::new(Queue {
             accounts: Mutex::default(),
             waiting: Mutex::new(ServiceQueue::new(SMALL_SERVICE_NS)),
-            background: Mutex::default(),
+            background: Mutex::new(ServiceQueue::new(SMALL_SERVICE_NS)),
+            charged_ns: Arc::default(),
             has_changed: Arc::default(),
         });
         let has_changed = queue.has_changed.clone();
@@ -88,8 +98,13 @@ impl FairQueue {
     pub fn is_overloaded(&self) -> bool {
         let waiting = self.0.waiting.lock();
         let is_overdue = |time: Instant| time.elapsed() > MAX_WAIT;
-        waiting.len() >= MIN_OVERLOAD_ACCOUNT_COUNT
+        waiting.len() >= MIN_CONGESTED_ACCOUNT_COUNT
             && waiting.get_oldest_arrival_time().is_some_and(is_overdue)
+    }
+
+    /// Returns whether so many accounts wait that work which can wait should not start.
+    pub fn is_congested(&self) -> bool {
+        self.0.waiting.lock().len() >= MIN_CONGESTED_ACCOUNT_COUNT
     }
 
     /// Returns the account that all connections of `key` share.
@@ -105,9 +120,11 @@ impl FairQueue {
         }
         let account = Arc::new(Account {
             queue: Arc::downgrade(&self.0),
+            queue_charged_ns: self.0.charged_ns.clone(),
             balance: Mutex::new(Balance {
                 service: Service::default(),
                 remaining_ns: TURN_NS,
+                background_ns: None,
                 wakers: Vec::new(),
             }),
         });
@@ -129,24 +146,42 @@ impl CpuAccount {
         }
     }
 
-    /// Waits before work that the peer has not asked for, such as an update. That work of all peers together takes
-    /// turns like one more peer, so that a repository with thousands of subscribers cannot delay the syncs of others.
-    pub async fn wait_for_background_turn(&self) {
-        let is_limited = |account: &&Arc<Account>| account.balance.lock().remaining_ns <= TURN_NS;
-        let Some(queue) = self
-            .0
-            .as_ref()
-            .filter(is_limited)
-            .and_then(|account| account.queue.upgrade())
-        else {
-            return;
-        };
+    /// Returns [`FairQueue::is_congested`], or `false` if the account has no limit.
+    pub fn is_congested(&self) -> bool {
+        self.get_queue().is_some_and(|queue| queue.is_congested())
+    }
+
+    /// Waits before work that can wait, such as an update or a long pull, and that takes `expected_time`. Without an
+    /// estimate, it is taken to cost as much as the account has used since its previous such turn.
+    ///
+    /// The turns are bounded by their cost and not by their number, since most of that cost follows in other tasks.
+    pub async fn wait_for_background_turn(self, expected_time: Option<Duration>) {
         let (sender, receiver) = oneshot::channel();
-        queue.background.lock().push_back(sender);
-        queue.has_changed.notify_one();
-        drop(queue);
+        if let Some((account, FairQueue(queue))) = self.0.as_ref().zip(self.get_queue()) {
+            let (balance, now) = (&mut *account.balance.lock(), Instant::now());
+            let previous_ns = balance.background_ns.take().unwrap_or(0);
+            let cost_ns = match expected_time {
+                Some(time) => time.as_nanos() as u64,
+                None => {
+                    balance.background_ns = Some(0);
+                    previous_ns.clamp(BACKGROUND_COST_NS[0], BACKGROUND_COST_NS[1])
+                }
+            };
+            (queue.background.lock()).push(&mut balance.service, now, (sender, cost_ns));
+            balance.service.turn_time = Some(now);
+            queue.has_changed.notify_one();
+        } else {
+            return;
+        }
         // It fails once the queue is dropped, which ends every limit.
         drop(receiver.await);
+    }
+
+    /// Returns the queue, unless the account has no limit.
+    fn get_queue(&self) -> Option<FairQueue> {
+        let is_limited = |account: &&Arc<Account>| account.balance.lock().remaining_ns <= TURN_NS;
+        let account = self.0.as_ref().filter(is_limited)?;
+        account.queue.upgrade().map(FairQueue)
     }
 
     /// Runs `task` at this account's expense.
@@ -181,6 +216,8 @@ impl CpuAccount {
                 (&mut *account.balance.lock(), elapsed_ns.min(MAX_CHARGE_NS));
             balance.service.amount += charge_ns;
             balance.remaining_ns = balance.remaining_ns.saturating_sub(charge_ns);
+            (balance.background_ns.iter_mut()).for_each(|total_ns| *total_ns += charge_ns);
+            account.queue_charged_ns.fetch_add(charge_ns, Relaxed);
             result
         })
     }
@@ -227,15 +264,26 @@ impl Drop for Queue {
 }
 
 async fn grant_turns(queue: Weak<Queue>, has_changed: Arc<Notify>) {
-    for turn_number in 0u64.. {
+    // The cost of the background turns that may start. It is negative after one that exceeded it.
+    let mut credit_ns = 0;
+    loop {
         // Tokio resumes this task after it has polled the sockets, which it does when no other task is ready or after 61 polls.
         yield_now().await;
         let Some(queue) = queue.upgrade() else { return };
-        let next = queue.waiting.lock().pop();
-        if next.is_none() || turn_number.is_multiple_of(BACKGROUND_TURN_PERIOD) {
-            let senders = std::iter::from_fn(|| queue.background.lock().pop_front());
-            let started = senders.filter_map(|sender| sender.send(()).ok());
-            started.take(BACKGROUND_TASKS_PER_TURN).for_each(drop);
+        let (next, charged_ns) = (
+            queue.waiting.lock().pop(),
+            queue.charged_ns.swap(0, Relaxed),
+        );
+        credit_ns = match next.is_none() && charged_ns == 0 {
+            true => TURN_NS as i64,
+            false => {
+                (credit_ns + (charged_ns / BACKGROUND_SHARE_DIVISOR) as i64).min(TURN_NS as i64)
+            }
+        };
+        while credit_ns > 0
+            && let Some((sender, cost_ns)) = { queue.background.lock().pop() }
+        {
+            credit_ns -= sender.send(()).map_or(0, |()| cost_ns as i64);
         }
         next.inspect(|account| account.start_turn());
         let is_empty = queue.waiting.lock().is_empty() && queue.background.lock().is_empty();
@@ -301,12 +349,12 @@ mod tests {
                 (queue.0.waiting.lock()).push(&mut Service::default(), now - wait, account);
             }
         };
-        add_waiters(MIN_OVERLOAD_ACCOUNT_COUNT - 1, 2 * MAX_WAIT);
+        add_waiters(MIN_CONGESTED_ACCOUNT_COUNT - 1, 2 * MAX_WAIT);
         assert!(!queue.is_overloaded());
         add_waiters(1, 2 * MAX_WAIT);
         assert!(queue.is_overloaded());
         while queue.0.waiting.lock().pop().is_some() {}
-        add_waiters(2 * MIN_OVERLOAD_ACCOUNT_COUNT, Duration::ZERO);
+        add_waiters(2 * MIN_CONGESTED_ACCOUNT_COUNT, Duration::ZERO);
         assert!(!queue.is_overloaded() || now.elapsed() > MAX_WAIT);
     }
 
@@ -321,7 +369,7 @@ mod tests {
             );
             tasks.spawn(async move {
                 loop {
-                    account.wait_for_background_turn().await;
+                    account.clone().wait_for_background_turn(None).await;
                     count.fetch_add(1, Relaxed);
                 }
             });
@@ -331,6 +379,30 @@ mod tests {
         wait_for_polls(&background_count, 1000).await;
         // With a turn for each key, the busy one would have had 4, of 2 polls each.
         assert!(poll_count.load(Relaxed) > 50);
+    }
+
+    #[tokio::test]
+    async fn background_turns_of_a_busy_thread_follow_their_cost() {
+        let (queue, mut tasks) = (FairQueue::start(), JoinSet::new());
+        let [background_count, poll_count] = [(); 2].map(|()| Arc::<AtomicU64>::default());
+        let account = queue.get_account(PeerKey([0; 32]));
+        tasks.spawn(account.run(create_busy_task(poll_count.clone())));
+        wait_for_polls(&poll_count, 1).await;
+        for byte in 1..=250 {
+            let (account, count) = (
+                queue.get_account(PeerKey([byte; 32])),
+                background_count.clone(),
+            );
+            tasks.spawn(async move {
+                account
+                    .wait_for_background_turn(Some(Duration::from_millis(5)))
+                    .await;
+                count.fetch_add(1, Relaxed);
+            });
+        }
+        wait_for_polls(&background_count, 3).await;
+        // The first two cost 10 ms, for which the thread must be busy for 80 ms. One poll is charged at most 1 ms.
+        assert!(poll_count.load(Relaxed) > 60);
     }
 
     #[tokio::test]

@@ -234,6 +234,41 @@ fn devices_that_depend_on_each_other_push_in_one_round_trip() {
 }
 
 #[test]
+fn deferral_of_long_pulls_delays_neither_a_push_nor_a_short_pull() {
+    for (segment_count, expected_deferred_count) in [(4, 0), (8, 8)] {
+        let mut site = Site::new();
+        for _ in 0..segment_count {
+            let segment = site.commit_changes(0, 40_000);
+            site.relay.append(site.repository, vec![segment]).unwrap();
+        }
+        site.commit_changes(1, 100);
+        let mut connections = [site.connect(1)];
+        connections[0].responder.set_long_pulls_deferred(true);
+        let has_finished = (0..3).any(|_| site.run_round_trip(&mut connections));
+
+        let responder = &mut connections[0].responder;
+        assert_eq!(has_finished, expected_deferred_count == 0);
+        assert_eq!(site.count_relay_changes(), segment_count + 1);
+        assert!(!responder.has_unacknowledged_push());
+        assert_eq!(
+            responder.count_deferred_bytes() / 40_000,
+            expected_deferred_count
+        );
+        assert_eq!(
+            responder.get_statistics().operations_sent,
+            segment_count - expected_deferred_count
+        );
+
+        responder.set_long_pulls_deferred(false);
+        site.run_syncs(&mut connections);
+        assert_eq!(
+            connections[0].responder.get_statistics().operations_sent,
+            segment_count
+        );
+    }
+}
+
+#[test]
 fn device_whose_neighbour_is_absent_sends_each_operation_once() {
     // Below, across and above the limit on staged bytes.
     for byte_count in [100, 12_000, 40_000] {

@@ -27,7 +27,7 @@ const MAX_PROTECTED_PER_KEY: usize = 16;
 
 /// The delays that a refused initiator is told. It waits for one to two times that.
 const RETRY_DELAYS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(15);
-/// The spacing of the retries that one thread asks for. Each costs it a handshake, so they take about 5% of its time.
+/// The spacing of the retries that a server asks for. Each costs it a handshake, so they take about 5% of one core.
 const RETRY_SPACING: Duration = Duration::from_millis(5);
 
 /// Spreads the retries of refused initiators, so that the more are refused, the later each returns.

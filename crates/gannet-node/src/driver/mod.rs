@@ -18,6 +18,7 @@ mod memberships;
 mod meter;
 mod node;
 mod options;
+mod pull_admission;
 mod push_priority;
 mod remote;
 mod replica;

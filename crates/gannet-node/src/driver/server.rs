@@ -13,6 +13,7 @@ use gannet_sync::{
     blocks::LinkKind,
     session::{Access, Policy, Responder, ResponderEvent, Session},
 };
+use parking_lot::Mutex;
 use tokio::{
     sync::{oneshot, watch},
     task::JoinSet,
@@ -23,6 +24,7 @@ use super::{
     BlockLane, Capabilities, CloseReason, ConnectionError, ConnectionOptions, Hello, Measurement,
     Node, Peer, Wire, WireEndpoints,
     admission::{Admission, ConnectionLimits, ConnectionPermit, RetrySchedule},
+    pull_admission::PullAdmission,
     push_priority::PushCounts,
     refuse_connection,
     runner::SessionRunner,
@@ -102,6 +104,7 @@ pub struct Server<A> {
     options: ConnectionOptions,
     admission: Admission,
     push_counts: PushCounts,
+    retries: Mutex<RetrySchedule>,
     unauthorized_bytes: Arc<AtomicUsize>,
 }
 
@@ -120,6 +123,7 @@ impl<A: Authorizer> Server<A> {
             admission: Admission::new(limits.into()),
             unauthorized_bytes: Arc::default(),
             push_counts: PushCounts::default(),
+            retries: Mutex::default(),
         })
     }
 
@@ -133,7 +137,7 @@ impl<A: Authorizer> Server<A> {
     pub async fn run(self: Arc<Self>, mut listener: Listener, shutdown: impl Future<Output = ()>) {
         let (stop_sender, stop_receiver) = watch::channel(false);
         let (mut connections, mut refusals) = (JoinSet::new(), JoinSet::new());
-        let (mut shutdown, mut retries) = (pin!(shutdown), RetrySchedule::default());
+        let mut shutdown = pin!(shutdown);
         loop {
             tokio::select! {
                 biased;
@@ -152,10 +156,9 @@ impl<A: Authorizer> Server<A> {
                         let task = self.clone().serve_connection(connection, permit, timeline.clone(), stop_receiver.clone());
                         connections.spawn(listener.get_cpu_account(key).run_measured(timeline, task));
                     } else {
-                        (self.node.monitor)(Measurement::Overloaded);
+                        let reason = self.record_refusal();
                         if refusals.len() < MAX_PENDING_REFUSALS {
-                            let retry_delay = retries.assign_delay(Instant::now());
-                            refusals.spawn(refuse_connection(connection, CloseReason::Overloaded { retry_delay }));
+                            refusals.spawn(refuse_connection(connection, reason));
                         }
                     }
                 }
@@ -180,6 +183,13 @@ impl<A: Authorizer> Server<A> {
         }
     }
 
+    /// Counts a refusal for overload, and returns what its initiator is told.
+    fn record_refusal(&self) -> CloseReason {
+        (self.node.monitor)(Measurement::Overloaded);
+        let retry_delay = self.retries.lock().assign_delay(Instant::now());
+        CloseReason::Overloaded { retry_delay }
+    }
+
     async fn serve_connection(
         self: Arc<Self>,
         connection: Connection,
@@ -201,11 +211,11 @@ impl<A: Authorizer> Server<A> {
         let session = async {
             let result = self.run_responder(key, address.ip(), endpoints, stop).await;
             let reason = match &result {
-                Ok(()) => Some(CloseReason::ShuttingDown),
+                Ok(reason) => Some(reason.clone()),
                 Err(error) => error.get_close_reason(),
             };
             send_close_reason(reason_sender, reason);
-            result
+            result.map(drop)
         };
         // On a replacement the wire ends first, so that the session stores what it has received.
         let closer = async {
@@ -228,14 +238,14 @@ impl<A: Authorizer> Server<A> {
         }
     }
 
-    /// Returns `Ok` once `stop` is set and no exchange is open.
+    /// Returns the reason for closing once `stop` is set and no exchange is open, or once a pull is refused.
     async fn run_responder(
         &self,
         key: PeerKey,
         address: IpAddr,
         endpoints: WireEndpoints,
         mut stop: watch::Receiver<bool>,
-    ) -> Result<(), ConnectionError> {
+    ) -> Result<CloseReason, ConnectionError> {
         let node = &self.node;
         let hello = tokio::select! {
             biased;
@@ -319,12 +329,15 @@ impl<A: Authorizer> Server<A> {
         let can_share_uplink = node.kind == super::PartyKind::Relay
             && !is_mirror
             && !address.to_canonical().is_loopback();
+        let mut pull_admission = PullAdmission::default();
         loop {
             let start_time = *busy_since.get_or_insert_with(Instant::now);
             if node.accounting.has_connection_timelines() {
                 busy_span.get_or_insert_with(|| timeline.start_span(TimeCause::Unattributed));
             }
+            pull_admission.prepare_step(runner.get_session());
             let events = runner.run_step().await?;
+            pull_admission.handle_step(runner.get_session(), timeline);
             if is_mirror {
                 self.authorizer.handle_mirror_events(&events);
             }
@@ -443,7 +456,9 @@ impl<A: Authorizer> Server<A> {
                 }
                 // An open exchange may be waiting for the change.
                 if is_idle {
-                    CpuAccount::get_current().wait_for_background_turn().await;
+                    CpuAccount::get_current()
+                        .wait_for_background_turn(None)
+                        .await;
                 }
             };
             let is_pushing = can_share_uplink && runner.get_session().awaits_push();
@@ -455,12 +470,16 @@ impl<A: Authorizer> Server<A> {
                         .for_each(|link| link.set_upload_paused(should_pause));
                 }
                 if is_stopping && is_idle && runner.flush_output() {
-                    return Ok(());
+                    return Ok(CloseReason::ShuttingDown);
                 }
                 tokio::select! {
                     biased;
                     result = runner.wait_for_work(expectation) => break result?,
                     () = wait_for_notice() => break,
+                    has_turn = pull_admission.wait_for_turn() => match has_turn {
+                        true => break,
+                        false => return Ok(self.record_refusal()),
+                    },
                     () = priority.wait_for_change() => {}
                     Some(_) = async { Some(catch_up.as_mut()?.await) } => {
                         // The step waits for the socket, unless the refusal is due.

@@ -10,7 +10,7 @@ use gannet_core::{
     SegmentEncoder, StorageError, Ticket, WriteOutcome,
 };
 
-use super::staging::Staging;
+use super::{pulls::PullGate, staging::Staging};
 use crate::session::access::is_peer_revoked;
 use crate::session::{
     Channel, ExchangeError, MAX_TIP_COUNT, MAX_TIP_UPDATE_COUNT, Message, Open, Policy, Refusal,
@@ -97,6 +97,8 @@ pub(super) struct Exchange {
     sender: Sender,
     /// The body bytes that were measured for `Pending` and are not sent yet.
     measured_bytes: u64,
+    /// The body bytes that were measured and that the [`PullGate`] has not admitted.
+    pub(super) deferred_bytes: u64,
     staging: Staging,
     pub(super) receiver: Receiver,
     pub(super) sent_roots: RootRecorder,
@@ -151,6 +153,7 @@ impl Exchange {
                 .with_excluded_position(streamed_position),
             sender: Sender::new(state, Coverage::new(cursor.position)),
             measured_bytes: 0,
+            deferred_bytes: 0,
             staging: Staging::default(),
             is_truncated: false,
             is_postponed: false,
@@ -166,6 +169,10 @@ impl Exchange {
 
     pub(super) fn awaits_push(&self) -> bool {
         !self.has_ended && self.phase != Phase::Finishing
+    }
+
+    pub(super) fn has_final_snapshot(&self) -> bool {
+        self.phase == Phase::Finishing
     }
 
     pub(super) fn count_tips(&self) -> usize {
@@ -236,7 +243,7 @@ impl Exchange {
                 return Ok(());
             }
             Message::Truncate => {
-                self.open.pull_limit_bytes = Some(0);
+                (self.open.pull_limit_bytes, self.deferred_bytes) = (Some(0), 0);
                 return Ok(());
             }
             Message::End if is_pushing => self.has_ended = true,
@@ -325,6 +332,7 @@ impl Exchange {
         &mut self,
         history: &dyn History,
         channel: Channel,
+        gate: &mut PullGate,
         outbox: &mut Outbox,
         statistics: &mut Statistics,
     ) -> Result<(), Stop> {
@@ -332,7 +340,10 @@ impl Exchange {
         {
             return Ok(());
         }
-        while !outbox.has_full_frame() && !self.is_truncated {
+        if gate.can_admit(self.deferred_bytes) {
+            self.deferred_bytes = 0;
+        }
+        while !outbox.has_full_frame() && !self.is_truncated && self.deferred_bytes == 0 {
             let Some(entry) = self.sender.peek(history)? else {
                 break;
             };
@@ -344,6 +355,11 @@ impl Exchange {
             }
             if self.measured_bytes == 0 {
                 let byte_count = (self.sender.measure_remaining(history)?).min(limit_bytes as u64);
+                if !gate.can_admit(byte_count) {
+                    self.deferred_bytes = byte_count;
+                    break;
+                }
+                gate.record_admission(byte_count);
                 if byte_count >= crate::session::MIN_ANNOUNCED_BYTES {
                     outbox.push(channel, &Message::Pending { byte_count });
                     outbox.end_frame();
@@ -504,6 +520,8 @@ impl Exchange {
         comparison.extend_coverage(&state, true, self.sender.get_coverage_mut());
         self.sender.extend(state);
         self.phase = Phase::Finishing;
+        // The push may have proved that the initiator holds more.
+        self.deferred_bytes = 0;
         Ok(())
     }
 

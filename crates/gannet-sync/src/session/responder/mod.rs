@@ -4,6 +4,7 @@ mod deferral;
 mod exchange;
 mod follower;
 mod members;
+mod pulls;
 mod staging;
 mod updates;
 
@@ -63,6 +64,7 @@ pub struct Responder {
     last_channel: Channel,
     deferral: Option<Box<deferral::Deferral>>,
     can_stream: bool,
+    pull_gate: pulls::PullGate,
     stream_messages: Vec<Bytes>,
     has_listed_grants: bool,
     /// The tips that the open exchanges hold.
@@ -100,6 +102,7 @@ impl Responder {
             last_channel: 0,
             deferral: None,
             can_stream: false,
+            pull_gate: pulls::PullGate::default(),
             stream_messages: Vec::new(),
             has_listed_grants: false,
             tip_count: 0,
@@ -410,7 +413,8 @@ impl Responder {
             let Some(exchange) = self.exchanges.get_mut(&channel) else {
                 continue;
             };
-            match exchange.send_segments(history, channel, &mut self.outbox, &mut self.statistics) {
+            let (gate, outbox) = (&mut self.pull_gate, &mut self.outbox);
+            match exchange.send_segments(history, channel, gate, outbox, &mut self.statistics) {
                 Ok(()) => {}
                 Err(stop) if is_cache && stop.is_storage_error() => return Err(CacheMiss),
                 Err(stop) => self.stop_exchange(channel, stop),
@@ -493,6 +497,9 @@ impl Responder {
         if let Some(mut exchange) = self.exchanges.remove(&channel) {
             self.tip_count -= exchange.count_tips();
             exchange.sent_roots.start_stream(&mut self.outbox);
+        }
+        if self.exchanges.is_empty() {
+            self.pull_gate.reset_count();
         }
     }
 

@@ -9,7 +9,7 @@ use std::{
 
 use gannet_node::driver::run_blocking;
 use gannet_transport::UdpConnections;
-use tokio::time::{interval, sleep};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 pub const CONNECTIONS_FILE_NAME: &str = "connections";
 /// The delay before a new connection is listed: at least, and per listed connection, which bounds the cost.
@@ -18,8 +18,10 @@ const SAVE_DELAY_PER_CONNECTION: Duration = Duration::from_micros(20);
 /// Resets leave in batches, so that the handshakes that follow do not exceed their limit.
 const BATCH_INTERVAL: Duration = Duration::from_millis(20);
 const BATCH_COUNT_PER_RUNTIME: usize = 25;
-/// Larger batches keep the last reset within this many intervals.
+/// Larger batches keep the last reset within this many intervals, unless the relay is congested.
 const MAX_INTERVAL_COUNT: usize = 400;
+/// The most intervals that congestion skips. By then, every daemon has sent a keepalive and been reset.
+const MAX_SKIPPED_COUNT: usize = 1750;
 
 /// Resets the connections that the file at `path` lists, and then keeps it current. Losing it costs only time.
 pub async fn track_connections(connections: UdpConnections, path: PathBuf, runtime_count: usize) {
@@ -28,8 +30,14 @@ pub async fn track_connections(connections: UdpConnections, path: PathBuf, runti
     let batch_count = (records.len() / UdpConnections::RECORD_BYTES / MAX_INTERVAL_COUNT)
         .max(BATCH_COUNT_PER_RUNTIME * runtime_count);
     let mut ticks = interval(BATCH_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let mut skips = 0..MAX_SKIPPED_COUNT;
     for batch in records.chunks(batch_count * UdpConnections::RECORD_BYTES) {
         ticks.tick().await;
+        // A daemon that finds the relay overloaded waits for seconds before its next attempt.
+        while connections.is_congested() && skips.next().is_some() {
+            ticks.tick().await;
+        }
         connections.send_resets(batch);
     }
     drop(records);

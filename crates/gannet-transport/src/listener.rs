@@ -87,10 +87,11 @@ impl Listener {
                 https_address: None,
                 responder: responder.clone(),
                 runtime: runtime.clone(),
-                fair_queue,
+                fair_queue: fair_queue.clone(),
                 udp_connections: udp::UdpConnections {
                     router: router.clone(),
                     socket: udp_socket,
+                    fair_queue,
                 },
                 sender,
                 connections,

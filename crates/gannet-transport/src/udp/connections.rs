@@ -4,7 +4,7 @@
 
 use std::{
     net::{IpAddr, Ipv6Addr, SocketAddr},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
 };
 
 use super::{
@@ -18,6 +18,7 @@ use super::{
 pub struct UdpConnections {
     pub(crate) router: Arc<Router>,
     pub(crate) socket: Arc<Socket>,
+    pub(crate) fair_queue: crate::fair_queue::FairQueue,
 }
 
 impl UdpConnections {
@@ -26,7 +27,12 @@ impl UdpConnections {
 
     /// Has the listeners ignore new UDP clients while `count` connections are open. Those fall back to TCP.
     pub fn set_limit(&self, count: usize) {
-        self.router.max_connection_count.store(count, Relaxed);
+        self.router.set_limit(count);
+    }
+
+    /// Returns whether further handshakes would be ignored soon, or would only wait for the thread of this handle's listener.
+    pub fn is_congested(&self) -> bool {
+        self.router.is_crowded() || self.fair_queue.is_congested()
     }
 
     /// Waits until a connection has opened since the last such wait ended.

@@ -35,7 +35,8 @@ use crate::{
     noise::{Rejection, Responder},
 };
 
-/// The most UDP connections whose source address may be spoofed. Further clients fall back to TCP.
+/// The most UDP connections whose source address may be spoofed, unless the limit on all is above its default.
+/// Further clients fall back to TCP.
 pub const MAX_UNVALIDATED_CONNECTIONS: usize = 2048;
 /// The default of [`super::UdpConnections::set_limit`].
 const MAX_CONNECTIONS: usize = 65_536;
@@ -50,7 +51,7 @@ type ConnectionKey = (SocketAddr, ConnectionId);
 /// The connections of all sockets on one port. The kernel may move a client to another of those sockets.
 pub(crate) struct Router {
     pub(super) connections: RwLock<HashMap<ConnectionKey, Route>>,
-    pub(super) max_connection_count: AtomicUsize,
+    max_connection_count: AtomicUsize,
     pub(super) has_new_connection: Notify,
     shared_links: Mutex<HashMap<IpAddr, Arc<SharedLink>>>,
     validation_permits: Arc<Semaphore>,
@@ -141,6 +142,20 @@ impl Router {
         }
     }
 
+    /// Sets the most connections. A server for more has room for more handshakes too, since each lasts a round trip.
+    pub(super) fn set_limit(&self, count: usize) {
+        let previous = count_validation_permits(self.max_connection_count.swap(count, Relaxed));
+        let (permits, current) = (&self.validation_permits, count_validation_permits(count));
+        permits.add_permits(current.saturating_sub(previous));
+        permits.forget_permits(previous.saturating_sub(current));
+    }
+
+    /// Returns whether over half of the permitted unvalidated connections are open.
+    pub(super) fn is_crowded(&self) -> bool {
+        let permit_count = count_validation_permits(self.max_connection_count.load(Relaxed));
+        self.validation_permits.available_permits() < permit_count / 2
+    }
+
     /// Returns the queue and the address's counts of a new connection, unless `key` is known or the limit is reached.
     fn add_connection(
         &self,
@@ -179,6 +194,11 @@ impl Router {
             shared_links.remove(&ip);
         }
     }
+}
+
+fn count_validation_permits(max_connection_count: usize) -> usize {
+    (max_connection_count / (MAX_CONNECTIONS / MAX_UNVALIDATED_CONNECTIONS))
+        .max(MAX_UNVALIDATED_CONNECTIONS)
 }
 
 impl Server {

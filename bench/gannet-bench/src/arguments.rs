@@ -1,10 +1,13 @@
 //! The command line of `gannet-bench`.
 
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::PathBuf;
+use std::{ops::Range, path::PathBuf};
 
 use clap::{Args, Parser, Subcommand, value_parser};
-use gannet_bench::shapes::Shape;
+use gannet_bench::{
+    report::{Interval, parse_time_range},
+    shapes::Shape,
+};
 
 /// Gannet's load generator. docs/benchmarks.md describes the workload format and the method.
 #[derive(Parser)]
@@ -172,6 +175,9 @@ pub struct PrepareRelayArguments {
     /// The address of the other one of a relay and its mirror, which this one follows
     #[arg(long, value_name = "HOST:PORT", value_parser = parse_address)]
     pub follow: Option<SocketAddr>,
+    /// Write only the identity, as on a machine that replaces a lost one
+    #[arg(long)]
+    pub empty: bool,
 }
 
 #[derive(Args)]
@@ -231,6 +237,18 @@ pub struct MergeArguments {
     /// Report on the rest if up to this many hosts have no record, or one from before their verification
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     pub max_lost_hosts: usize,
+    /// The progress.jsonl of those hosts, to check what relays had acknowledged to them; others are ignored
+    #[arg(long, num_args = 1.., value_name = "FILE")]
+    pub progress: Vec<PathBuf>,
+    /// Also report the samples that were in progress during this interval; may be repeated
+    #[arg(long = "interval", value_name = "NAME=FROM..UNTIL")]
+    pub intervals: Vec<Interval>,
+    /// The seconds in which a relay lacked operations that it had acknowledged, so that a stale sync is no violation
+    #[arg(long = "rollback", value_name = "FROM..UNTIL", value_parser = parse_time_range)]
+    pub rollbacks: Vec<Range<f64>>,
+    /// If there are violations, write them and their devices' logs to this directory
+    #[arg(long, value_name = "DIR")]
+    pub violations: Option<PathBuf>,
     /// The relay's metrics at time 0 and at the end of the measured phase, for its time shares
     #[arg(long, num_args = 2, value_names = ["FIRST", "LAST"])]
     pub relay_metrics: Vec<PathBuf>,

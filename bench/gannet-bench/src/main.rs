@@ -15,7 +15,10 @@ use clap::Parser;
 use gannet_bench::{
     history::HistoryShape,
     plan::Plan,
-    report::{DeviceTraffic, PooledReport, Record, compute_relay_shares, render_plot},
+    report::{
+        DeviceTraffic, PooledReport, Progress, Record, Report, compute_relay_shares,
+        is_in_progress, render_plot, write_violations,
+    },
     run::{RemoteOptions, RunOptions, StartTime, relay::create_relay_command, run_workload},
     saturation::{SaturationOptions, SaturationRecord, saturate_relays},
     setup::{Layout, SetupInput, Share, create_fleet, create_relay_identity},
@@ -137,18 +140,19 @@ fn run_host(global: &Arguments, arguments: &RunHostArguments) -> Result<usize> {
 
 fn run_and_report(global: &Arguments, plan: &Plan, options: &RunOptions) -> Result<usize> {
     let record = run_workload(plan, options)?;
-    record.write_file(&options.layout.get_result_path("record.json"))?;
-    report_record(
-        global,
-        plan,
-        &record,
-        Some(&options.layout.get_result_path("sync-time.svg")),
-    )
+    record.write_file(&options.layout.get_record_path())?;
+    let [plot_path, violation_directory] =
+        ["sync-time.svg", "violations"].map(|name| Some(options.layout.get_result_path(name)));
+    let report = record.create_report(plan);
+    print_report(global, &record, &report, &plot_path, &violation_directory)
 }
 
 fn merge_records(global: &Arguments, arguments: &MergeArguments) -> Result<usize> {
     let mut record = Record::merge(read_records(&arguments.records)?, arguments.max_lost_hosts)?;
     let plan = Plan::new(record.workload.clone());
+    for path in &arguments.progress {
+        record.add_lost_host(Progress::read_file(path)?);
+    }
     record.evaluate_samples(&plan)?;
     if let [first_path, last_path] = &arguments.relay_metrics[..] {
         let read_text = |path: &Path| {
@@ -160,10 +164,12 @@ fn merge_records(global: &Arguments, arguments: &MergeArguments) -> Result<usize
     if let Some(path) = &arguments.output {
         record.write_file(path)?;
     }
-    let is_selected = |start_s: f64, end_s: Option<f64>| {
-        end_s.is_none_or(|end_s| end_s >= arguments.from)
-            && arguments.until.is_none_or(|until_s| start_s < until_s)
-    };
+    record.accept_rollbacks(&arguments.rollbacks);
+    let intervals = arguments.intervals.iter();
+    let intervals =
+        Vec::from_iter(intervals.map(|interval| interval.create_report(&plan, &record)));
+    let range = arguments.from..arguments.until.unwrap_or(f64::INFINITY);
+    let is_selected = |start_s, end_s| is_in_progress(&range, start_s, end_s);
     let sample_count = record.samples.len();
     record
         .samples
@@ -180,7 +186,17 @@ fn merge_records(global: &Arguments, arguments: &MergeArguments) -> Result<usize
             };
         }
     }
-    report_record(global, &plan, &record, arguments.plot.as_deref())
+    let report = Report {
+        intervals,
+        ..record.create_report(&plan)
+    };
+    print_report(
+        global,
+        &record,
+        &report,
+        &arguments.plot,
+        &arguments.violations,
+    )
 }
 
 fn pool_records(global: &Arguments, paths: &[PathBuf]) -> Result<usize> {
@@ -196,16 +212,26 @@ fn read_records(paths: &[PathBuf]) -> Result<Vec<Record>> {
     paths.iter().map(|path| read_json(path)).collect()
 }
 
-/// Prints the report, writes the plot, and returns the number of violations.
-fn report_record(
+/// Prints the report, writes the plot and the violations, and returns their number.
+fn print_report(
     global: &Arguments,
-    plan: &Plan,
     record: &Record,
-    plot_path: Option<&Path>,
+    report: &Report,
+    plot_path: &Option<PathBuf>,
+    violation_directory: &Option<PathBuf>,
 ) -> Result<usize> {
-    let report = record.create_report(plan);
+    if let Some(directory) = violation_directory
+        .as_ref()
+        .filter(|_| report.violations > 0)
+    {
+        write_violations(
+            directory,
+            &report.violation_descriptions,
+            &record.device_logs,
+        )?;
+    }
     if let Some(path) = plot_path {
-        let names: Vec<String> = plan
+        let names: Vec<String> = record
             .workload
             .groups
             .iter()
@@ -289,13 +315,17 @@ fn prepare_relay(global: &Arguments, arguments: &PrepareRelayArguments) -> Resul
         relay_count,
         has_mirrors: arguments.follow.is_some(),
     };
-    create_fleet(&SetupInput {
-        plan: &plan,
-        share: &share,
-        layout: &layout,
-        shape: HistoryShape::Workload,
-        cache_directory: None,
-    })?;
+    if arguments.empty {
+        create_relay_identity(plan.workload.seed, &layout, relay_index, mirror)?;
+    } else {
+        create_fleet(&SetupInput {
+            plan: &plan,
+            share: &share,
+            layout: &layout,
+            shape: HistoryShape::Workload,
+            cache_directory: None,
+        })?;
+    }
     gannet_bench::system::files::evict_from_page_cache(&layout.get_relay_directory())?;
 
     let mut command = create_relay_command(

@@ -5,7 +5,7 @@
 
 use std::{
     net::SocketAddr,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
@@ -37,6 +37,9 @@ use crate::{
 
 /// How long a document's commit is retried.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The part of a device's log that a record keeps.
+const KEPT_LOG_BYTES: usize = 128 << 10;
 
 /// A device whose syncs are real processes.
 pub struct FullDevice {
@@ -100,6 +103,10 @@ impl FullDevice {
             Some(daemon) => Ok(daemon.device.clone()),
             None => Ok(Device::open(&self.gannet.home)?),
         }
+    }
+
+    fn get_log_path(&self) -> PathBuf {
+        (self.environment.layout).get_log_path(&format!("daemon-{}", self.index))
     }
 
     /// Runs `command` for `repository`, and returns its error.
@@ -349,11 +356,7 @@ impl FleetDevice for FullDevice {
             self.environment.usage.lock().add_usage(usage);
         }
         if is_running && self.is_daemon {
-            let log_path = self
-                .environment
-                .layout
-                .get_log_path(&format!("daemon-{}", self.index));
-            self.daemon = Some(Daemon::start(&self.gannet, &log_path)?);
+            self.daemon = Some(Daemon::start(&self.gannet, &self.get_log_path())?);
         }
         if let Some(port) = self.serving_port.filter(|_| is_running) {
             self.start_server(port)?;
@@ -390,6 +393,19 @@ impl FleetDevice for FullDevice {
         Ok(command
             .wait_for_result(&mut std::io::sink(), |_| {})?
             .describe_error())
+    }
+
+    fn read_log(&self) -> String {
+        let mut log = std::fs::read(self.get_log_path()).unwrap_or_default();
+        log.drain(..log.len().saturating_sub(KEPT_LOG_BYTES));
+        for entry in &self.remotes {
+            let id = entry.repository.to_string();
+            let arguments = ["status", "--json", "--repository", &id];
+            let command = (self.gannet.remove_flush_delay()).start_command(&arguments, &[]);
+            // The log is of use without the status too.
+            let _ = command.map(|command| command.wait_for_result(&mut log, |_| {}));
+        }
+        String::from_utf8_lossy(&log).into_owned()
     }
 
     fn hash_export(&self, repository: &RepositoryId) -> Result<Option<String>> {

@@ -144,6 +144,11 @@ pub trait FleetDevice: Send {
     /// Rechecks everything that the device stores, and returns what is wrong.
     fn verify_storage(&self) -> Result<Option<String>>;
 
+    /// Returns the end of what the device has printed, and then its status.
+    fn read_log(&self) -> String {
+        String::new()
+    }
+
     /// Returns the hash of the canonical history of `repository`, if the device can export it.
     fn hash_export(&self, repository: &RepositoryId) -> Result<Option<String>>;
 }

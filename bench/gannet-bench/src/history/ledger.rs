@@ -1,6 +1,9 @@
 //! The generator's own record of every operation that exists, against which it checks replicas.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 use gannet::{Author, Change};
 use gannet_core::{
@@ -10,6 +13,7 @@ use gannet_core::{
 use parking_lot::RwLock;
 
 use super::Archive;
+use crate::report::LogTip;
 
 /// What the link floor adds to each operation's payload.
 const FLOOR_OVERHEAD_BYTES: u64 = 100;
@@ -43,6 +47,7 @@ struct LiveOperations {
 }
 
 struct LiveOperation {
+    tip: LogTip,
     /// The previous operation of its log, if that is live too.
     previous_index: Option<u32>,
     dependencies: Vec<Locator>,
@@ -119,6 +124,7 @@ impl RepositoryLedger {
             };
             live.indexes.entry(*id).or_insert_with(|| {
                 live.operations.push(LiveOperation {
+                    tip: shorten_locator(&segment.get_locator(offset)),
                     previous_index,
                     dependencies: operation.dependencies.to_vec(),
                     origin: operation.origin,
@@ -217,6 +223,21 @@ impl RepositoryLedger {
             }
         }
         holdings
+    }
+
+    /// Returns the last live operation of each log of the device `author_index`.
+    pub fn list_log_tips(&self, author_index: usize) -> BTreeMap<u32, u64> {
+        let live = self.live.read();
+        let own = (live.operations.iter())
+            .filter(|operation| operation.author_index == Some(author_index));
+        own.map(|operation| operation.tip).collect()
+    }
+
+    /// Returns the last operation of each log of `state` that has a live one.
+    pub fn list_live_tips(&self, state: &RepositoryState) -> BTreeMap<u32, u64> {
+        let tips = state.get_branches().iter().map(|branch| &branch.tip);
+        let live = tips.filter(|tip| !self.is_archived(tip));
+        live.map(shorten_locator).collect()
     }
 
     /// Returns the size of `set` in the link floor.
@@ -396,6 +417,11 @@ impl std::fmt::Display for OperationSet {
             self.live_indexes.len()
         )
     }
+}
+
+fn shorten_locator(locator: &Locator) -> LogTip {
+    let prefix = locator.log.0.first_chunk().expect("an id has 4 bytes");
+    (u32::from_le_bytes(*prefix), locator.sequence)
 }
 
 /// Returns the size of an operation in the link floor. Membership operations are in no count.

@@ -5,19 +5,24 @@ mod convergence;
 mod evaluation;
 mod files;
 mod floor;
+mod intervals;
 mod media;
 mod patches;
 mod plot;
 mod pool;
+mod progress;
 mod samples;
 pub mod statistics;
 mod text;
 mod time_shares;
 mod timeline;
+mod violation;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
+    io::Write,
+    ops::Range,
     path::Path,
 };
 
@@ -27,13 +32,16 @@ use serde::{Deserialize, Serialize};
 pub use breakdown::{Breakdown, Percentiles};
 pub use convergence::{FinalDirectory, FinalState};
 pub use files::{FileReport, FileTransfer, SourceTraffic};
+pub use intervals::{Interval, IntervalReport, is_in_progress, parse_time_range};
 pub use media::{MediaSample, MediaSummary};
 pub use patches::PatchSizes;
 pub use plot::render_plot;
 pub use pool::PooledReport;
+pub use progress::{FinalLogs, LogTip, Progress, ProgressEntry, Work};
 pub use samples::{DeviceTraffic, DocumentChange, GroupReport, Sample, Summary};
 pub use time_shares::compute_relay_shares;
 pub use timeline::{Item, OnlinePeriod, Save, TimeTotals, Timeline, add_totals};
+pub use violation::{Violation, write_violations};
 
 use crate::{
     plan::Plan,
@@ -65,7 +73,11 @@ pub struct Record {
     /// The number of broken promises.
     pub violation_count: usize,
     /// The first of them.
-    pub violation_descriptions: Vec<String>,
+    pub violations: Vec<Violation>,
+    /// The syncs that were stale during a relay's rollback, which are not among them.
+    pub stale_sync_count: usize,
+    /// The logs of the devices that may have broken one, by their indexes.
+    pub device_logs: BTreeMap<usize, String>,
     /// The limits and link properties that were not applied.
     pub not_enforced: BTreeSet<String>,
     /// The errors with which syncs of the measured phase ended, with their counts.
@@ -86,6 +98,10 @@ pub struct Record {
     pub lost_host_indexes: Vec<usize>,
     /// The hosts whose record was written before their verification.
     pub unverified_host_indexes: Vec<usize>,
+    /// What the hosts that were resumed had done before they lost power.
+    pub resumed_hosts: Vec<Progress>,
+    /// The same of those lost and unverified hosts whose `progress.jsonl` was given.
+    pub lost_hosts: Vec<Progress>,
     /// The traffic of each device.
     pub traffic: Vec<DeviceTraffic>,
     /// The uploads and fetches of files.
@@ -94,6 +110,8 @@ pub struct Record {
     pub sources: Vec<SourceTraffic>,
     /// What each device held after verification.
     pub final_states: Vec<FinalState>,
+    /// The ends of the logs that they held.
+    pub final_logs: FinalLogs,
 }
 
 /// The conditions of a run. For several hosts, each field is that of the worst.
@@ -158,6 +176,7 @@ pub struct Report {
     pub host_count: usize,
     pub lost_host_indexes: Vec<usize>,
     pub unverified_host_indexes: Vec<usize>,
+    pub resumed_host_indexes: Vec<usize>,
     pub full_device_count: usize,
     pub simulated_device_count: usize,
     pub not_enforced: BTreeSet<String>,
@@ -170,10 +189,14 @@ pub struct Report {
     #[serde(flatten)]
     pub relay: RelayFigures,
     pub groups: Vec<GroupReport>,
+    pub intervals: Vec<IntervalReport>,
     pub files: Vec<FileReport>,
     pub sources: Vec<SourceTraffic>,
     pub sync_errors: BTreeMap<String, u64>,
     pub compared_history_count: usize,
+    pub checked_work_count: usize,
+    pub unchecked_work_count: usize,
+    pub stale_sync_count: usize,
     pub violation_descriptions: Vec<String>,
     pub violations: usize,
 }
@@ -197,7 +220,9 @@ impl Record {
     /// Writes the record to `path`, which has the old record or the new one at any time.
     pub fn write_file(&self, path: &Path) -> Result<()> {
         let partial_path = path.with_extension("partial");
-        fs::write(&partial_path, serde_json::to_vec(self)?)
+        let content = serde_json::to_vec(self)?;
+        fs::File::create(&partial_path)
+            .and_then(|mut file| file.write_all(&content).and_then(|()| file.sync_data()))
             .and_then(|()| fs::rename(partial_path, path))
             .with_context(|| format!("cannot write {}", path.display()))
     }
@@ -267,9 +292,10 @@ impl Record {
             );
             merged.conditions.include_host(&record.conditions);
             merged.violation_count += record.violation_count;
-            merged
-                .violation_descriptions
-                .extend(record.violation_descriptions);
+            merged.violations.extend(record.violations);
+            merged.device_logs.extend(record.device_logs);
+            merged.resumed_hosts.extend(record.resumed_hosts);
+            merged.final_logs.extend(record.final_logs);
             merged.not_enforced.extend(record.not_enforced);
             for (message, count) in record.sync_errors {
                 *merged.sync_errors.entry(message).or_default() += count;
@@ -286,14 +312,33 @@ impl Record {
         Ok(merged)
     }
 
+    /// Adds what a host had done, unless it was verified.
+    pub fn add_lost_host(&mut self, mut progress: Progress) {
+        let index = progress.host_index;
+        if self.lost_hosts.iter().any(|host| host.host_index == index) {
+            return;
+        }
+        if self.lost_host_indexes.contains(&index) {
+            self.violation_count += progress.violations.len();
+            self.violations.append(&mut progress.violations);
+        } else if !self.unverified_host_indexes.contains(&index) {
+            return;
+        }
+        self.lost_hosts.push(progress);
+    }
+
+    /// Stops counting the stale syncs during `rollbacks` as violations.
+    pub fn accept_rollbacks(&mut self, rollbacks: &[Range<f64>]) {
+        let is_explained = |violation: &mut Violation| violation.is_explained_by(rollbacks);
+        let count = self.violations.extract_if(.., is_explained).count();
+        self.violation_count -= count;
+        self.stale_sync_count += count;
+    }
+
     /// Summarizes the record, which must follow `plan`, and compares the final histories.
     pub fn create_report(&self, plan: &Plan) -> Report {
-        let mut divergences = convergence::compare_histories(&self.final_states);
-        divergences.extend(convergence::check_directories(
-            plan,
-            &self.final_states,
-            &self.timelines,
-        ));
+        let convergence = convergence::check_final_states(plan, self);
+        let violations = self.violations.iter().chain(&convergence.violations);
         let full_device_count = self
             .traffic
             .iter()
@@ -308,6 +353,9 @@ impl Record {
             host_count: self.host_count,
             lost_host_indexes: self.lost_host_indexes.clone(),
             unverified_host_indexes: self.unverified_host_indexes.clone(),
+            resumed_host_indexes: Vec::from_iter(
+                self.resumed_hosts.iter().map(|host| host.host_index),
+            ),
             full_device_count,
             simulated_device_count: self.traffic.len() - full_device_count,
             not_enforced: self.not_enforced.clone(),
@@ -320,12 +368,16 @@ impl Record {
             conditions: self.conditions.clone(),
             relay: self.relay.clone(),
             groups: samples::summarize_groups(plan, self),
+            intervals: Vec::new(),
             files: files::summarize_transfers(plan, &self.file_transfers),
             sources: self.sources.clone(),
             sync_errors: self.sync_errors.clone(),
             compared_history_count: self.final_states.len(),
-            violations: self.violation_count + divergences.len(),
-            violation_descriptions: [self.violation_descriptions.clone(), divergences].concat(),
+            checked_work_count: convergence.checked_work_count,
+            unchecked_work_count: convergence.unchecked_work_count,
+            stale_sync_count: self.stale_sync_count,
+            violations: self.violation_count + convergence.violations.len(),
+            violation_descriptions: violations.map(ToString::to_string).collect(),
         }
     }
 }

@@ -96,6 +96,7 @@ impl Display for Report {
                 || summary.first_packet_p99_ms.is_some()
         });
         write_work_table(formatter, &Vec::from_iter(groups))?;
+        (self.intervals.iter()).try_for_each(|interval| interval.fmt(formatter))?;
         for files in &self.files {
             writeln!(
                 formatter,
@@ -180,13 +181,22 @@ impl Display for Report {
         for (title, indexes) in [
             ("lost", &self.lost_host_indexes),
             ("not verified", &self.unverified_host_indexes),
+            ("resumed", &self.resumed_host_indexes),
         ] {
             if !indexes.is_empty() {
-                writeln!(
-                    formatter,
-                    "hosts {title}: {indexes:?}; their document repositories' working directories were not compared"
-                )?;
+                writeln!(formatter, "hosts {title}: {indexes:?}")?;
             }
+        }
+        if self.checked_work_count + self.unchecked_work_count > 0 {
+            writeln!(
+                formatter,
+                "{} saves of those hosts were checked; no verified device must have {} others",
+                self.checked_work_count, self.unchecked_work_count
+            )?;
+        }
+        if self.stale_sync_count > 0 {
+            let count = self.stale_sync_count;
+            writeln!(formatter, "{count} syncs were stale during a rollback")?;
         }
         for item in &self.not_enforced {
             writeln!(formatter, "not enforced: {item}")?;

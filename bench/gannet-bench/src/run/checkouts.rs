@@ -56,11 +56,14 @@ pub fn check_checkout(
         );
     let (correct_count, file_count) = (correct.count(), list_working_files(&directory).len());
     if correct_count != changes.len() || file_count != changes.len() {
-        run.violations.add(format!(
-            "{} has {file_count} files, of which {correct_count} are correct, expected {}",
-            directory.display(),
-            changes.len()
-        ));
+        run.add_violation(
+            device_index,
+            format!(
+                "{} has {file_count} files, of which {correct_count} are correct, expected {}",
+                directory.display(),
+                changes.len()
+            ),
+        );
     }
     Ok(())
 }

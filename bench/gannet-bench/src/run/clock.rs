@@ -40,6 +40,11 @@ impl Clock {
         self.convert_to_seconds(Instant::now())
     }
 
+    /// As [`Clock::read_seconds`], but returns `None` until time 0 is set.
+    pub fn try_read_seconds(&self) -> Option<f64> {
+        self.origin.get().map(|_| self.read_seconds())
+    }
+
     /// Returns when the file at `path` appeared, if it exists and was not there at `absent_s`.
     ///
     /// That is its change time, since the generator may have been busy between two polls.

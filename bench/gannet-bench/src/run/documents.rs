@@ -41,18 +41,18 @@ impl DocumentLedger {
         self.0[document_index].read().len()
     }
 
-    /// Turns the file at `path` into the next version of the document `document_index`, and returns that version.
+    /// Turns the file at `path` into the next version of the document `document_index`.
     pub fn write_next_version(
         &self,
         plan: &Plan,
         document_index: usize,
         path: &Path,
-    ) -> Result<usize> {
+    ) -> Result<()> {
         let version = self.count_versions(document_index);
         plan.write_version(document_index, version, path)?;
         let hash = plan.documents[document_index].kind.hash_document(path)?;
         self.0[document_index].write().push(hash);
-        Ok(version)
+        Ok(())
     }
 
     /// Returns the version that a device's file has. Any other content is a violation.
@@ -64,10 +64,10 @@ impl DocumentLedger {
             .iter()
             .rposition(|version| hash.as_ref().is_ok_and(|hash| hash == version));
         position.unwrap_or_else(|| {
-            run.violations.add(format!(
-                "{} is no version that was saved: {hash:?}",
-                path.display()
-            ));
+            run.add_violation(
+                device_index,
+                format!("{} is no version that was saved: {hash:?}", path.display()),
+            );
             0
         })
     }
@@ -121,7 +121,7 @@ pub fn check_document(
         .documents
         .identify_version(run, device_index, document_index);
     if version < expected_version {
-        run.violations.add(format!(
+        run.add_violation(device_index, format!(
             "device {device_index} shows version {version} of document {document_index}, expected {expected_version}"
         ));
     }

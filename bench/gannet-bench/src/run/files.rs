@@ -111,11 +111,14 @@ impl FileWatcher {
             complete_transfer(run, transfer, run.clock.read_seconds());
             let expected_bytes = run.plan.files[transfer.file_index].byte_count;
             if metadata.len() != expected_bytes {
-                run.violations.add(format!(
-                    "{} was visible with {} of {expected_bytes} bytes",
-                    path.display(),
-                    metadata.len()
-                ));
+                run.add_violation(
+                    None,
+                    format!(
+                        "{} was visible with {} of {expected_bytes} bytes",
+                        path.display(),
+                        metadata.len()
+                    ),
+                );
             }
             let digest = self.files[&transfer.file_index].digest;
             let (sender, receiver) = mpsc::sync_channel(1);
@@ -132,7 +135,7 @@ impl FileWatcher {
         self.check_working_directories(run);
         for hasher in self.hashers.lock().drain(..) {
             if let Some(description) = hasher.recv().expect("a hasher does not panic") {
-                run.violations.add(description);
+                run.add_violation(None, description);
             }
         }
         let mut uploads = transfers
@@ -147,10 +150,13 @@ impl FileWatcher {
             let blocks = open_relay_blocks(&run.options.layout.get_relay_directory())?;
             for file in uploads.map(|transfer| &self.files[&transfer.file_index]) {
                 if !file.is_stored_in(&blocks)? {
-                    run.violations.add(format!(
-                        "file {} was reported as uploaded, but the relay lacks a block of it",
-                        file.index
-                    ));
+                    run.add_violation(
+                        None,
+                        format!(
+                            "file {} was reported as uploaded, but the relay lacks a block of it",
+                            file.index
+                        ),
+                    );
                 }
             }
         }

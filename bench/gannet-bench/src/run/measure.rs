@@ -27,6 +27,8 @@ use crate::{
 
 /// How often files and the end of the phase are checked.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The longest time for which an acknowledgement is missing from `progress.jsonl` after a power loss.
+const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 /// How often progress is printed, in seconds.
 const PROGRESS_INTERVAL_S: u64 = 60;
 
@@ -149,10 +151,14 @@ fn monitor_phase(
     has_failed: impl Fn() -> bool,
 ) -> Result<()> {
     let end_s = run.plan.workload.run_duration_s;
-    let mut idle_poll_count = 0;
+    let (mut idle_poll_count, mut flush_time) = (0, Instant::now());
     while run.clock.read_seconds() < end_s && !has_failed() {
         schedule.apply_due_steps(run, targets)?;
         run.files.check_working_directories(run);
+        if flush_time.elapsed() >= FLUSH_INTERVAL {
+            run.progress.flush_entries()?;
+            flush_time = Instant::now();
+        }
         // Two idle polls give a site the time to act on the end of the last fault.
         let is_idle =
             schedule.get_next_time_s().is_none() && run.busy_site_count.load(Ordering::SeqCst) == 0;

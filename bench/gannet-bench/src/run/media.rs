@@ -25,10 +25,13 @@ pub fn is_media_visible(run: &Run, device_index: usize, media_index: usize) -> b
     let expected_bytes = run.plan.media[media_index].byte_count;
     let size = path.metadata().map(|metadata| metadata.len()).ok();
     if let Some(size) = size.filter(|&size| size != expected_bytes) {
-        run.violations.add(format!(
-            "{} was visible with {size} of {expected_bytes} bytes",
-            path.display()
-        ));
+        run.add_violation(
+            device_index,
+            format!(
+                "{} was visible with {size} of {expected_bytes} bytes",
+                path.display()
+            ),
+        );
     }
     size.is_some()
 }
@@ -41,7 +44,7 @@ pub fn check_media_content(run: &Run, device_index: usize, media_index: usize) -
         &get_media_path(run, device_index, media_index),
         hasher.finalize().as_bytes(),
     ) {
-        run.violations.add(description);
+        run.add_violation(device_index, description);
     }
     Ok(())
 }

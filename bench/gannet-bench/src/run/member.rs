@@ -17,7 +17,7 @@ use crate::{
     device::{FleetDevice, SyncEvent, SyncRequest},
     history::{Holdings, OperationSet},
     plan::Window,
-    report::{Item, Sample},
+    report::{Item, ProgressEntry, Sample, Work},
     setup::draw_offline_commits,
 };
 
@@ -52,6 +52,8 @@ struct OpenSample {
     /// Whether the device's reports are of a sync that began after the start. A daemon whose connection
     /// outlasts a gap may first report one that began before.
     has_new_sync: bool,
+    /// The ends of the device's own logs at the start.
+    own_operations: Vec<Work>,
     /// What the device held at the start.
     initial_holdings: Vec<Holdings>,
     /// After the sync, the files of its operations that have not been seen in their working directories.
@@ -103,11 +105,11 @@ impl Member {
                 Ok(holdings) => {
                     let lost = previous.subtract(&holdings);
                     if !lost.is_empty() {
-                        run.violations.add(format!("{subject} lost {lost}"));
+                        run.add_violation(self.index, format!("{subject} lost {lost}"));
                     }
                     *previous = holdings;
                 }
-                Err(error) => run.violations.add(format!("{subject} {error}")),
+                Err(error) => run.add_violation(self.index, format!("{subject} {error}")),
             }
         }
         Ok(&self.holdings)
@@ -141,6 +143,7 @@ impl Member {
             download_sets: Vec::new(),
             marker: run.relay.get_marker(),
             has_new_sync: !run.plan.is_daemon(self.index),
+            own_operations: self.list_own_operations(run),
             initial_holdings: self.holdings.clone(),
             absent_paths: Vec::new(),
             end_s: 0.0,
@@ -157,6 +160,20 @@ impl Member {
         }
         self.sample = Some(sample);
         Ok(())
+    }
+
+    /// Returns the ends of the logs to which the generator has committed for this device, if a file records them.
+    fn list_own_operations(&self, run: &Run) -> Vec<Work> {
+        let memberships = run.plan.get_site(self.index).memberships.iter();
+        let indexes = memberships.map(|membership| membership.repository_index);
+        let list_work = |index| {
+            let tips = run.get_ledger(index).list_log_tips(self.index).into_iter();
+            tips.map(move |tip| Work::Operations(index, tip))
+        };
+        (indexes
+            .filter(|_| run.has_other_hosts())
+            .flat_map(list_work))
+        .collect()
     }
 
     /// Returns the unfinished sample at the end of the run.
@@ -295,16 +312,14 @@ impl Member {
             if self.tracker.timeline.absent_documents.contains(&index) {
                 continue;
             }
-            let (repository_index, mut version) = (run.plan.documents[index].repository_index, 0);
+            let repository_index = run.plan.documents[index].repository_index;
+            let version = run.documents.count_versions(index);
             let path = get_document_path(run, self.index, index);
             let contents = self.commit_files(
                 run,
                 repository_index,
-                &[run.plan.get_document_name(index)],
-                || {
-                    version = run.documents.write_next_version(run.plan, index, &path)?;
-                    Ok(())
-                },
+                &[Item::Version(index, version)],
+                || run.documents.write_next_version(run.plan, index, &path),
             )?;
             newest.insert(index, (version, repository_index, contents));
         }
@@ -334,33 +349,37 @@ impl Member {
         else {
             return Ok(());
         };
-        let names = Vec::from_iter(indexes.iter().map(|&index| plan.get_media_name(index)));
+        let items = Vec::from_iter(indexes.iter().copied().map(Item::Media));
         let write_files = || indexes.iter().try_for_each(|&index| save_media(run, index));
-        for (&index, content) in
-            indexes
-                .iter()
-                .zip(self.commit_files(run, repository_index, &names, write_files)?)
-        {
-            self.tracker
-                .record_save(Item::Media(index), repository_index, content);
+        let contents = self.commit_files(run, repository_index, &items, write_files)?;
+        for (item, content) in items.into_iter().zip(contents) {
+            self.tracker.record_save(item, repository_index, content);
         }
         Ok(())
     }
 
-    /// Commits the files `names`, which `write_files` writes.
+    /// Commits the files of `items`, which `write_files` writes.
     fn commit_files(
         &mut self,
         run: &Run,
         repository_index: usize,
-        names: &[String],
+        items: &[Item],
         write_files: impl FnOnce() -> Result<()>,
     ) -> Result<Vec<SavedContent>> {
         let memberships = &run.plan.get_site(self.index).memberships;
         let offset = memberships.partition_point(|entry| entry.repository_index < repository_index);
         run.relay.observe_before_sync(run, repository_index)?;
         let before = self.observe_holdings(run)?[offset].clone();
+        let names = Vec::from_iter(items.iter().map(|item| match *item {
+            Item::Version(index, _) => run.plan.get_document_name(index),
+            Item::Media(index) => run.plan.get_media_name(index),
+        }));
+        run.progress.begin_saves(items)?;
         write_files()?;
-        let roots = self.device.commit_files(run, repository_index, names)?;
+        let roots = self.device.commit_files(run, repository_index, &names)?;
+        for item in items {
+            (run.progress).append_entry(&ProgressEntry::Saved(Work::Item(*item)))?;
+        }
         let operations = self.observe_holdings(run)?[offset].subtract(&before);
         Ok(Vec::from_iter(roots.into_iter().map(|root| SavedContent {
             root,
@@ -379,7 +398,9 @@ impl Member {
         self.device.commit_operations(
             run,
             &draw_offline_commits(run.plan, self.index, self.commit_round - 1),
-        )
+        )?;
+        (self.list_own_operations(run).into_iter())
+            .try_for_each(|work| run.progress.append_entry(&ProgressEntry::Saved(work)))
     }
 
     /// Kills the device's processes.
@@ -447,10 +468,13 @@ impl Member {
             {
                 if is_vouched && run.relay.is_undisturbed_since(sample.marker) {
                     let index = self.index;
-                    run.violations.add(format!("device {index} reported a push to repository {repository_index} as held, but the relay lacks part of {set}"));
+                    run.add_violation(self.index, format!("device {index} reported a push to repository {repository_index} as held, but the relay lacks part of {set}"));
                 }
                 return Ok(());
             }
+        }
+        for work in sample.own_operations.drain(..) {
+            run.progress.append_entry(&ProgressEntry::Held(work))?;
         }
         sample.record.push_ms = Some(
             self.tracker
@@ -478,10 +502,13 @@ impl Member {
         let mut sets = self.holdings.iter().zip(&sample.download_sets);
         if let Some((_, set)) = sets.find(|(holdings, set)| !holdings.contains(set)) {
             if sample.has_new_sync && run.relay.is_undisturbed_since(sample.marker) {
-                run.violations.add(format!(
-                    "device {} reported a complete sync, but lacks part of {set}",
-                    self.index
-                ));
+                run.add_stale_sync(
+                    self.index,
+                    format!(
+                        "device {} reported a complete sync, but lacks part of {set}",
+                        self.index
+                    ),
+                );
             }
             return Ok(());
         }
@@ -549,7 +576,7 @@ impl Member {
             if !self.holdings[offset].contains(downloads)
                 || !(run.relay).confirm_acknowledgement(run, repository_index, uploads, true)?
             {
-                run.violations.add(format!(
+                run.add_stale_sync(self.index, format!(
                     "device {} reported `complete` for repository {repository_index} before {uploads} had gone up and {downloads} down",
                     self.index
                 ));

@@ -13,14 +13,15 @@ mod media;
 mod member;
 pub mod network;
 mod observer;
+mod progress;
 pub mod relay;
+mod resume;
 mod site;
 mod site_floor;
 mod site_network;
 mod start_time;
 mod tracker;
 mod verification;
-mod violations;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -37,13 +38,13 @@ use rayon::ThreadPoolBuilder;
 pub use self::start_time::StartTime;
 use self::{
     clock::Clock, documents::DocumentLedger, files::FileWatcher, member::Member, network::Network,
-    observer::RelayObserver, relay::LocalRelay, violations::Violations,
+    observer::RelayObserver, progress::ProgressLog, relay::LocalRelay,
 };
 use crate::{
     device::Environment,
     history::{HistoryShape, RepositoryLedger},
     plan::Plan,
-    report::{Item, Record},
+    report::{DeviceTraffic, Item, Progress, Record, Violation},
     setup::{Fleet, Layout, SetupInput, Share, add_block_repository, create_fleet},
     system::{
         cores::{CoreAssignment, run_on_cores},
@@ -106,7 +107,7 @@ pub struct Run<'a> {
     /// The items of this host's devices that the relay holds.
     held_items: Mutex<BTreeSet<Item>>,
     clock: Clock,
-    violations: Violations,
+    progress: ProgressLog,
     sync_errors: Mutex<BTreeMap<String, u64>>,
     busy_site_count: AtomicUsize,
 }
@@ -144,6 +145,13 @@ pub fn run_workload(plan: &Plan, options: &RunOptions) -> Result<Record> {
         host_count: share.host_count,
         ..Record::default()
     };
+    if options.layout.is_resumed() {
+        // A host that has lost power during its verification keeps its measurements.
+        let earlier = std::fs::read(options.layout.get_record_path()).unwrap_or_default();
+        record = serde_json::from_slice(&earlier).unwrap_or(record);
+        let progress = Progress::read_file(&options.layout.get_progress_path())?;
+        record.resumed_hosts = vec![progress];
+    }
     record.conditions.setup_seconds = setup_start.elapsed().as_secs_f64();
     record.conditions.is_setup_cached = fleet.is_cached;
 
@@ -193,6 +201,28 @@ impl Run<'_> {
             .contains(&self.plan.devices[device_index].site_index)
     }
 
+    /// Records a broken promise of the device `device_index`, or of none.
+    fn add_violation(&self, device_index: impl Into<Option<usize>>, description: String) {
+        self.record_violation(Violation::new(device_index, description));
+    }
+
+    /// Records a sync that ended without operations that a relay had acknowledged.
+    fn add_stale_sync(&self, device_index: usize, description: String) {
+        self.record_violation(Violation {
+            is_stale_sync: true,
+            ..Violation::new(device_index, description)
+        });
+    }
+
+    fn record_violation(&self, violation: Violation) {
+        let remote = self.options.remote.as_ref();
+        self.progress.add_violation(Violation {
+            host_index: remote.and_then(|remote| remote.share.host_index),
+            time_s: self.clock.try_read_seconds(),
+            ..violation
+        });
+    }
+
     /// Counts `message`, without the numbers and ids that would make each one distinct.
     fn record_sync_error(&self, message: &str) {
         let words = message.split_whitespace().map(|word| {
@@ -228,6 +258,17 @@ fn run_phases(
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .enable_all()
         .build()?;
+    let progress = match options.remote {
+        Some(_) => {
+            let earlier = record
+                .resumed_hosts
+                .iter()
+                .flat_map(|host| &host.violations);
+            let path = options.layout.get_progress_path();
+            ProgressLog::open(&path, record.host_index, earlier.cloned().collect())?
+        }
+        None => ProgressLog::default(),
+    };
     let run = Run {
         plan,
         options,
@@ -239,7 +280,7 @@ fn run_phases(
         network,
         held_items: Mutex::default(),
         clock: Clock::default(),
-        violations: Violations::default(),
+        progress,
         sync_errors: Mutex::default(),
         busy_site_count: AtomicUsize::new(fleet.sites.len()),
     };
@@ -265,6 +306,12 @@ fn run_phases(
     run.network.emulator.set_shaping(false);
     pool.install(|| documents::distribute_documents(&run, &mut list_members(&mut sites)))?;
     run.network.emulator.set_shaping(true);
+    (record.resumed_hosts.iter())
+        .try_for_each(|host| resume::repeat_interrupted_saves(&run, host))?;
+    if run.has_other_hosts() {
+        // The state at time 0 must outlast a power loss.
+        rustix::fs::syncfs(std::fs::File::open(options.layout.get_data_directory())?)?;
+    }
     set_daemons_running(&run, &mut sites, true)?;
     eprintln!("setup: complete");
 
@@ -274,9 +321,19 @@ fn run_phases(
         false => measure::measure_sites(&run, &mut sites, relay.as_mut(), cores, record)?,
     }
     set_daemons_running(&run, &mut sites, false)?;
-    record.conditions.device_peak_rss_bytes = environment.get_peak_rss_bytes();
-    record.conditions.device_cpu_seconds = environment.get_cpu_seconds();
-    record.sources = environment.list_sources();
+    if record.traffic.is_empty() {
+        let create_entry = |member: &&mut Member| DeviceTraffic {
+            device_index: member.index,
+            ..DeviceTraffic::default()
+        };
+        record.traffic = list_members(&mut sites).iter().map(create_entry).collect();
+    }
+    if !options.layout.is_resumed() {
+        record.conditions.device_peak_rss_bytes = environment.get_peak_rss_bytes();
+        record.conditions.device_cpu_seconds = environment.get_cpu_seconds();
+        record.sources = environment.list_sources();
+        record.sync_errors = run.sync_errors.lock().clone();
+    }
     record
         .not_enforced
         .extend(run.network.emulator.list_unenforced_properties());
@@ -284,11 +341,11 @@ fn run_phases(
         .not_enforced
         .extend(assembly::list_deviations(&run, cores, record));
 
-    record.sync_errors = run.sync_errors.lock().clone();
     if run.has_other_hosts() {
+        run.progress.flush_entries()?;
         // If the host is lost during verification, a copy of this still has its measurements.
-        (record.violation_count, record.violation_descriptions) = run.violations.list();
-        record.write_file(&options.layout.get_result_path("record.json"))?;
+        (record.violation_count, record.violations) = run.progress.list_violations();
+        record.write_file(&options.layout.get_record_path())?;
     }
 
     let mut members = list_members(&mut sites);
@@ -296,7 +353,9 @@ fn run_phases(
     run.network.emulator.set_shaping(false);
     record.final_states = pool.install(|| verification::verify_members(&run, &mut members))?;
     record.file_transfers = run.files.check_transfers(&run)?;
-    (record.violation_count, record.violation_descriptions) = run.violations.list();
+    (record.violation_count, record.violations) = run.progress.list_violations();
+    record.final_logs = verification::list_final_logs(&run, &members)?;
+    record.device_logs = verification::read_suspect_logs(&members, record);
     drop((sites, relay));
     record.is_verified = true;
     record.measure_saved_patches(plan)?;

@@ -164,7 +164,7 @@ impl RelayObserver {
             self.refresh_record(run, repository_index, &mut record)?;
             let lost = record.acknowledged.subtract(&record.holdings);
             if !lost.is_empty() {
-                run.violations.add(format!(
+                run.add_violation(None, format!(
                     "the relay lacks {lost} of repository {repository_index} that it acknowledged"
                 ));
             }
@@ -221,9 +221,10 @@ fn read_holdings(
         record.cursor = Some(state.get_totals().cursor);
         match ledger.observe_state(&state) {
             Ok(holdings) => record.holdings = Arc::new(holdings),
-            Err(error) => run.violations.add(format!(
-                "the relay in repository {repository_index} {error}"
-            )),
+            Err(error) => run.add_violation(
+                None,
+                format!("the relay in repository {repository_index} {error}"),
+            ),
         }
     }
     Ok(())

@@ -105,10 +105,13 @@ impl LocalRelay {
         (self.bucket.iter()).for_each(|bucket| eprintln!("{:?}", bucket.proxy.get_counts()));
         let limit_mib = run.plan.workload.relay_memory_mib;
         if usage.peak_rss_bytes > limit_mib << 20 {
-            run.violations.add(format!(
-                "the relay's RSS reached {} MiB, above relay_memory_mib = {limit_mib}",
-                usage.peak_rss_bytes >> 20
-            ));
+            run.add_violation(
+                None,
+                format!(
+                    "the relay's RSS reached {} MiB, above relay_memory_mib = {limit_mib}",
+                    usage.peak_rss_bytes >> 20
+                ),
+            );
         }
         RelayFigures {
             relay_cpu_seconds: round_figure(usage.cpu_s),

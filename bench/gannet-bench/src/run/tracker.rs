@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     device::{FleetDevice, TimeAccount},
-    report::{Item, OnlinePeriod, Save, TimeTotals, Timeline, add_totals},
+    report::{Item, OnlinePeriod, ProgressEntry, Save, TimeTotals, Timeline, Work, add_totals},
 };
 
 /// The recorder of a [`Timeline`].
@@ -125,6 +125,7 @@ impl Tracker {
             let save = &mut self.timeline.saves[save_index];
             save.held_s = Some(run.clock.read_seconds() + delay_s);
             run.held_items.lock().insert(save.item);
+            (run.progress).append_entry(&ProgressEntry::Held(Work::Item(save.item)))?;
         }
         // Once a later version is held, an earlier one need not be.
         self.unheld_saves.retain(|(index, ..)| {

@@ -1,6 +1,9 @@
 //! The verification phase: every device pushes, then syncs, and the histories are compared.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    time::Duration,
+};
 
 use anyhow::Result;
 use rayon::prelude::*;
@@ -9,12 +12,16 @@ use super::{Run, checkouts, documents, media, member::Member};
 use crate::{
     device::SyncRequest,
     history::Holdings,
-    report::{FinalDirectory, FinalState},
+    report::{FinalDirectory, FinalLogs, FinalState, Record},
     workload::FaultKind,
 };
 
 /// The timeout of each sync of this phase.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(300);
+/// Only this many members of a repository list its logs, which would otherwise make up most of the records.
+const LISTING_MEMBER_COUNT: usize = 32;
+/// The most devices of one host whose logs its record has.
+const MAX_LOG_COUNT: usize = 8;
 
 /// Lets every device push and then sync, checks each, and returns their final states.
 pub fn verify_members(run: &Run, members: &mut [&mut Member]) -> Result<Vec<FinalState>> {
@@ -41,6 +48,39 @@ pub fn verify_members(run: &Run, members: &mut [&mut Member]) -> Result<Vec<Fina
         .with_max_len(1)
         .map(|member| check_member(run, member, &required));
     Ok(states.collect::<Result<Vec<_>>>()?.concat())
+}
+
+/// Returns the ends of the logs in the repositories of `members`, against which the work of other hosts is checked.
+pub fn list_final_logs(run: &Run, members: &[&mut Member]) -> Result<FinalLogs> {
+    let mut logs = FinalLogs::new();
+    for member in members.iter().filter(|_| run.has_other_hosts()) {
+        let memberships = &run.plan.get_site(member.index).memberships;
+        for (membership, state) in memberships.iter().zip(member.device.read_states(run)?) {
+            let index = membership.repository_index;
+            let mut listing = run.plan.list_members(index).take(LISTING_MEMBER_COUNT);
+            if listing.any(|device_index| device_index == member.index) {
+                logs.insert(index, run.get_ledger(index).list_live_tips(&state));
+            }
+        }
+    }
+    Ok(logs)
+}
+
+/// Returns the logs of the devices that `record` has a violation of, or whose working directories may be wrong.
+pub fn read_suspect_logs(members: &[&mut Member], record: &Record) -> BTreeMap<usize, String> {
+    let states = record.final_states.iter().filter(|state| {
+        let mut directories = state.directory.iter();
+        state.sync_error.is_some() || directories.any(|entry| !entry.other_paths.is_empty())
+    });
+    let violations = record.violations.iter();
+    let indexes: BTreeSet<usize> = (violations.filter_map(|violation| violation.device_index))
+        .chain(states.map(|state| state.device_index))
+        .collect();
+    let suspects = members
+        .iter()
+        .filter(|member| indexes.contains(&member.index));
+    let logs = suspects.map(|member| (member.index, member.device.read_log()));
+    logs.take(MAX_LOG_COUNT).collect()
 }
 
 /// Returns, for each repository, the operations that every connecting member must hold in the end.
@@ -87,10 +127,13 @@ fn sync_members(run: &Run, members: &mut [&mut Member]) -> Result<()> {
                 is_operations_only: true,
             };
             if let Some(error) = member.complete_sync(request)? {
-                run.violations.add(format!(
-                    "device {} failed to sync with no fault active: {error}",
-                    member.index
-                ));
+                run.add_violation(
+                    member.index,
+                    format!(
+                        "device {} failed to sync with no fault active: {error}",
+                        member.index
+                    ),
+                );
             }
             Ok(())
         })
@@ -101,18 +144,20 @@ fn check_member(run: &Run, member: &mut Member, required: &[Holdings]) -> Result
     let device_index = member.index;
     let sync_errors = member.device.sync_directories()?;
     if let Some(error) = member.device.verify_storage()? {
-        run.violations.add(format!(
-            "device {device_index} fails `gannet verify`: {error}"
-        ));
+        run.add_violation(
+            member.index,
+            format!("device {device_index} fails `gannet verify`: {error}"),
+        );
     }
     let memberships = &run.plan.get_site(device_index).memberships;
     for (membership, holdings) in memberships.iter().zip(member.observe_holdings(run)?) {
         let repository_index = membership.repository_index;
         let absent = required[repository_index].subtract(holdings);
         if !absent.is_empty() {
-            run.violations.add(format!(
-                "device {device_index} lacks {absent} of repository {repository_index}"
-            ));
+            run.add_violation(
+                device_index,
+                format!("device {device_index} lacks {absent} of repository {repository_index}"),
+            );
         }
         if membership.is_checked_out && run.plan.devices[device_index].is_full {
             checkouts::check_checkout(run, device_index, repository_index, holdings)?;

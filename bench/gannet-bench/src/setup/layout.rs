@@ -43,6 +43,11 @@ impl Layout {
             remove_directory(&directory)?;
             fs::create_dir(directory)?;
         }
+        for path in [layout.get_record_path(), layout.get_progress_path()] {
+            if path.exists() {
+                fs::remove_file(path)?;
+            }
+        }
         Ok(layout)
     }
 
@@ -67,6 +72,16 @@ impl Layout {
     /// Returns the path of the result file `name`.
     pub fn get_result_path(&self, name: &str) -> PathBuf {
         self.root.join(name)
+    }
+
+    /// Returns the path of the run's record.
+    pub fn get_record_path(&self) -> PathBuf {
+        self.get_result_path("record.json")
+    }
+
+    /// Returns the path of the file in which a host records its saves and their acknowledgements.
+    pub fn get_progress_path(&self) -> PathBuf {
+        self.get_result_path("progress.jsonl")
     }
 
     /// Returns the path of the log of the process `name`.

@@ -28,6 +28,8 @@ pub enum PackKind {
     History = 1,
     /// A relay's access rules.
     Settings = 2,
+    /// Blocks of many repositories, which have no sealed pack yet.
+    SpoolCopy = 3,
 }
 
 /// A pack's row in the catalog.
@@ -185,7 +187,12 @@ impl Encoded for PackKind {
     }
 
     fn read(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let kinds = [Self::Content, Self::History, Self::Settings];
+        let kinds = [
+            Self::Content,
+            Self::History,
+            Self::Settings,
+            Self::SpoolCopy,
+        ];
         Ok(kinds[reader.read_bounded("pack kind", kinds.len() as u64 - 1)? as usize])
     }
 }

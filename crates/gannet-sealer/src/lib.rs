@@ -3,6 +3,7 @@
 //! `docs/specification/sealed-packs.md` describes the behavior, and `journal/sealed-content.md` the choices.
 
 mod cache;
+mod copies;
 mod directory;
 mod loading;
 mod location;
@@ -35,12 +36,15 @@ use gannet_store::{BlockStore, StoreError, blocks::sealed::BUCKET_VOLUME};
 use parking_lot::{Condvar, Mutex};
 pub use schedule::SealerThread;
 
-use self::{cache::Cache, directory::PackDirectory, location::PackLocation, reader::FetchPool};
+use self::{
+    cache::Cache, copies::CopyState, directory::PackDirectory, location::PackLocation,
+    reader::FetchPool,
+};
 
 /// The default of [`SealerOptions::pack_bytes`].
 pub const DEFAULT_PACK_BYTES: u64 = 64 << 20;
 /// The default of [`SealerOptions::max_spool_age`].
-pub const DEFAULT_MAX_SPOOL_AGE: Duration = Duration::from_secs(2 * 24 * 3600);
+pub const DEFAULT_MAX_SPOOL_AGE: Duration = Duration::from_secs(4 * 24 * 3600);
 /// The default of [`SealerOptions::cache_bytes`].
 pub const DEFAULT_CACHE_BYTES: u64 = 256 << 30;
 
@@ -116,7 +120,7 @@ impl From<SealError> for BlockStorageError {
 pub struct SealerStatus {
     /// The bytes of the blocks in the spool.
     pub spool_bytes: u64,
-    /// The bytes of the blocks that the bucket lacks: those in the spool, and those sealed on volumes. It is 0 without a bucket.
+    /// The bytes of the blocks that the bucket lacks: those in the spool that are not copied, and those sealed on volumes. It is 0 without a bucket.
     pub unuploaded_bytes: u64,
     /// The time for which the oldest spooled block has waited.
     pub oldest_age: Duration,
@@ -139,6 +143,7 @@ struct Shared {
     store: BlockStore,
     options: SealerOptions,
     cache: Cache,
+    copies: Mutex<CopyState>,
     fetch_pool: FetchPool,
     /// Held during a round.
     round_lock: Mutex<()>,
@@ -170,6 +175,7 @@ impl Sealer {
             cache: cache.map_err(|cause| SealError::Io { path, cause })?,
             store,
             options,
+            copies: Mutex::default(),
             fetch_pool: FetchPool::default(),
             round_lock: Mutex::default(),
             reconciled_generation: Mutex::default(),
@@ -213,14 +219,20 @@ impl Sealer {
         self.0.try_read_block(repository, id, later_keys)
     }
 
-    /// Makes the index agree with `packs`, which the bucket's catalog lists for `repository`.
+    /// Reads the trailers of the spool's copies, which a rebuild does first. Returns the repositories that they have.
+    pub fn load_copies(&self) -> Result<Vec<RepositoryId>, SealError> {
+        self.0.load_copies()
+    }
+
+    /// Makes the index agree with `packs`, which the bucket's catalog lists for `repository`, and restores its copied blocks.
     /// [`BlockStore::register_roots`] is due afterwards.
     pub fn load_repository(
         &self,
         repository: &RepositoryId,
         packs: &[PackInfo],
     ) -> Result<(), SealError> {
-        (self.0).reconcile_packs(BUCKET_VOLUME, repository, packs)
+        (self.0).reconcile_packs(BUCKET_VOLUME, repository, packs)?;
+        self.0.load_copied_blocks(repository)
     }
 
     /// Records that [`Self::load_repository`] has succeeded for every repository of the catalog.
@@ -250,10 +262,16 @@ impl Sealer {
         let since_s = spooled.iter().filter_map(|spool| spool.since_s).min();
         let age_s = since_s.map_or(0, |since_s| read_unix_seconds().saturating_sub(since_s));
         let misplaced = self.0.list_misplaced_usage()?;
+        let copies = self.0.copies.lock();
+        let uncopied = spooled.iter().map(|spool| {
+            (spool.byte_count).saturating_sub(*copies.copied_bytes.get(&spool.id).unwrap_or(&0))
+        });
+        let uncopied_bytes: u64 = uncopied.sum();
+        drop(copies);
         Ok(SealerStatus {
             spool_bytes,
             unuploaded_bytes: match self.0.options.catalog {
-                Some(_) => spool_bytes + misplaced.iter().map(|(_, bytes)| bytes).sum::<u64>(),
+                Some(_) => uncopied_bytes + misplaced.iter().map(|(_, bytes)| bytes).sum::<u64>(),
                 None => 0,
             },
             oldest_age: Duration::from_secs(age_s),

@@ -120,10 +120,7 @@ fn read_pack_index(
     volume: i64,
     pack: &PackInfo,
 ) -> Result<(SealedPack, Vec<SealedEntry>), PackError> {
-    let trailer = match location.read_trailer(pack) {
-        Err(PackError::Corrupt { .. }) => reread_trailer(location, pack)?,
-        trailer => trailer?,
-    };
+    let trailer = read_confirmed_trailer(location, pack)?;
     let tail_offset = (trailer.metadata.first_chunk().copied()).map_or(0, u64::from_le_bytes);
     let entries = &trailer.entries;
     let (data, tail) =
@@ -142,10 +139,14 @@ fn read_pack_index(
 }
 
 /// Returns [`PackError::Corrupt`] only if the trailer is damaged where it is stored.
-fn reread_trailer(
+pub fn read_confirmed_trailer(
     location: &dyn PackLocation,
     pack: &PackInfo,
 ) -> Result<gannet_pack::Trailer, PackError> {
+    match location.read_trailer(pack) {
+        Err(PackError::Corrupt { .. }) => {}
+        result => return result,
+    }
     let describe_fault = |error: PackError| PackError::Unavailable(error.to_string());
     // No block has this id, so it succeeds only if all reads agree.
     crate::verification::reread_block(location, pack, &BlockId::ZERO, pack.get_trailer_range())

@@ -39,8 +39,9 @@ impl RoundReport {
 }
 
 impl Shared {
-    /// Seals spooled blocks of the repositories `due`, and rewrites outdated packs. The caller has `round_lock`.
-    pub(crate) fn run_round(&self, due: &[RepositoryId]) -> RoundReport {
+    /// Seals spooled blocks of the repositories `due`, and rewrites outdated packs. With the Unix time
+    /// `copy_time_s`, it also copies the other spooled blocks. The caller has `round_lock`.
+    pub(crate) fn run_round(&self, due: &[RepositoryId], copy_time_s: Option<u64>) -> RoundReport {
         let mut report = RoundReport::default();
         let plan = self.plan_round(due, &mut report);
         if let Some(plan) = report.record(plan) {
@@ -51,7 +52,11 @@ impl Shared {
                 tracing::warn!(%error, "cannot record the catalog's generation in the block index");
             }
             report.record(self.store.free_released_records());
-            let result = self.delete_empty_packs(&plan.unfinished, &mut report);
+            if let Some(now_s) = copy_time_s {
+                let result = self.update_copies(due, now_s, &mut report);
+                report.record(result);
+            }
+            let result = self.delete_empty_packs(plan.unfinished, &mut report);
             report.record(result);
         }
         // Failed uploads, and what a lost relay had dropped.
@@ -92,6 +97,7 @@ impl Shared {
             }
         }
         for (repository, packs) in &committed {
+            self.copies.lock().copied_bytes.remove(repository);
             (self.store).commit_sealed_packs(repository, packs, PackOrigin::Written)?;
             report.has_progress = true;
         }
@@ -151,9 +157,11 @@ impl Shared {
     /// a rebuild finds either all of a purged file, which it can erase again, or nothing.
     fn delete_empty_packs(
         &self,
-        unfinished: &BTreeSet<RepositoryId>,
+        mut unfinished: BTreeSet<RepositoryId>,
         report: &mut RoundReport,
     ) -> Result<(), SealError> {
+        // A copy of the spool may have only a part of the file.
+        unfinished.extend(self.store.list_outdated_copies()?.iter().map(|(_, id)| id));
         let mut empty = BTreeMap::<_, Vec<_>>::new();
         for repository in self.store.list_outdated_repositories()? {
             for pack in self.store.list_sealed_packs(&repository)? {
@@ -183,7 +191,7 @@ impl Shared {
     }
 }
 
-fn repeat_if_transient(request: impl Fn() -> Result<(), PackError>) -> Result<(), PackError> {
+pub fn repeat_if_transient<T>(request: impl Fn() -> Result<T, PackError>) -> Result<T, PackError> {
     for _ in 1..COMMIT_ATTEMPT_COUNT {
         match request() {
             Err(error) if error.is_transient() => {}

@@ -45,7 +45,8 @@ impl Sealer {
         let mut pending = BTreeSet::from_iter(spooled.iter().map(|spool| spool.id));
         pending.extend(self.0.list_misplaced_usage()?.iter().map(|(id, _)| id));
         loop {
-            let mut report = self.0.run_locked_round(&Vec::from_iter(pending.clone()))?;
+            let due = Vec::from_iter(pending.clone());
+            let mut report = self.0.run_locked_round(&due, Some(read_unix_seconds()))?;
             pending.retain(|repository| !report.sealed.contains(repository));
             match report.error.take() {
                 Some(error) if !report.has_progress => return Err(error),
@@ -58,7 +59,9 @@ impl Sealer {
     /// Runs one round for what is due at the Unix time `now_s`, and returns whether it has changed a pack.
     pub fn seal_due_blocks(&self, now_s: u64) -> Result<bool, SealError> {
         let due = self.0.list_due_repositories(now_s)?;
-        let report = self.0.run_locked_round(&due)?;
+        let report = self
+            .0
+            .run_locked_round(&due, self.0.select_copy_time(now_s)?)?;
         report.error.map_or(Ok(report.has_progress), Err)
     }
 }
@@ -83,7 +86,11 @@ impl Shared {
             let (start, mut delay) = (Instant::now(), SCAN_INTERVAL);
             let mut run_step = || {
                 let current = Some(self.store.get_volume_generation());
-                let due = self.list_due_repositories(read_unix_seconds())?;
+                let now_s = read_unix_seconds();
+                let (due, copy_time_s) = (
+                    self.list_due_repositories(now_s)?,
+                    self.select_copy_time(now_s)?,
+                );
                 // No further read may come to show that an outage has ended.
                 if self.read_error.lock().is_some()
                     && self.get_catalog()?.verify_ownership().is_ok()
@@ -92,6 +99,7 @@ impl Shared {
                 }
                 // An interrupted round may have left work, on any volume that comes online.
                 let is_idle = due.is_empty()
+                    && copy_time_s.is_none()
                     && generation == current
                     && retry_delay.is_zero()
                     && self.store.list_outdated_repositories()?.is_empty();
@@ -100,7 +108,7 @@ impl Shared {
                     return Ok(RoundReport::default());
                 }
                 generation = current;
-                self.run_locked_round(&due)
+                self.run_locked_round(&due, copy_time_s)
             };
             let report = run_step().unwrap_or_else(|error| RoundReport {
                 error: Some(error),
@@ -139,7 +147,17 @@ impl Shared {
         Ok(due)
     }
 
-    fn run_locked_round(&self, due: &[RepositoryId]) -> Result<RoundReport, SealError> {
+    /// Returns `now_s` if the spool's copies are to be updated.
+    fn select_copy_time(&self, now_s: u64) -> Result<Option<u64>, SealError> {
+        let is_due = self.is_copy_due(now_s) || !self.list_outdated_copies()?.is_empty();
+        Ok(is_due.then_some(now_s))
+    }
+
+    fn run_locked_round(
+        &self,
+        due: &[RepositoryId],
+        copy_time_s: Option<u64>,
+    ) -> Result<RoundReport, SealError> {
         let _round = self.round_lock.lock();
         let path = self.store.get_directory().join(BACKUP_LOCK_NAME);
         let _backup_lock = loop {
@@ -161,7 +179,8 @@ impl Shared {
                     .map_err(SealError::from),
             );
         }
-        let mut report = self.run_round(due);
+        let mut report =
+            self.run_round(due, copy_time_s.filter(|_| self.options.catalog.is_some()));
         report.record(result);
         Ok(report)
     }

@@ -1,14 +1,16 @@
 //! Finds sealed packs that are missing or damaged, while a holder can still refill them.
 
+use gannet_pack::PackKind;
 use gannet_store::blocks::sealed::{BUCKET_VOLUME, SealedPack};
 
 use crate::{SealError, Sealer, parallel::map_in_parallel};
 
 impl Sealer {
-    /// Compares the index with the names and lengths of the sealed packs on the volumes.
+    /// Compares the index with the names and lengths of the sealed packs on the volumes, and restores what the
+    /// spool has lost from its copies.
     pub fn audit_volumes(&self) -> Result<(), SealError> {
         *self.0.reconciled_generation.lock() = None;
-        self.0.reconcile_volumes()
+        self.0.reconcile_volumes().and(self.0.restore_spool())
     }
 
     /// Compares the index with the catalog and a listing of the bucket. It downloads only damaged packs.
@@ -28,6 +30,9 @@ impl Sealer {
         }
         let mut damaged = shared.store.list_damaged_packs()?;
         for info in catalog.audit()? {
+            if info.kind == PackKind::SpoolCopy {
+                shared.forget_copy(&info)?;
+            }
             let packs = shared
                 .store
                 .list_sealed_packs(&info.repository)?

@@ -273,7 +273,7 @@ pub struct RelayArguments {
     /// The most content of the object store that --data caches [default: 256GiB]
     #[arg(long, value_name = "BYTES", value_parser = parse_byte_count)]
     pub cache_size: Option<u64>,
-    /// The longest time for which data stays in the spool before it is sealed [default: 2d; for operations at most 5m]
+    /// The longest time for which content stays in the spool before it is sealed; a bucket has a copy within 5m [default: 4d]
     #[arg(long, value_name = "DURATION", value_parser = super::parse_lifetime)]
     pub spool_age: Option<Duration>,
     /// The total size of blocks to accept, such as `80TB` [default: unlimited]

@@ -191,15 +191,16 @@ impl Rebuild {
         // A relay that started during an outage learns only now that its data directory is outdated.
         self.queue.state.lock().unlisted_shards.extend(0..=u8::MAX);
         self.queue.is_withholding.store(true, SeqCst);
-        let mut indexed = Vec::new();
+        let (mut indexed, mut copied) = (Vec::new(), Vec::new());
         let is_ready = self.repeat_until_success(|| {
             (self.administration).add_rules(self.bucket.read_rules_for_rebuild()?)?;
             indexed = self.administration.accounting.blocks.list_sealed_usage()?;
+            copied = self.eraser.sealer.load_copies()?;
             Ok(())
         });
         // The index may have packs that the catalog lacks.
         indexed.retain(|(_, volume, _)| *volume == BUCKET_VOLUME);
-        let indexed = &Vec::from_iter(indexed.into_iter().map(|(id, ..)| id));
+        let indexed = &Vec::from_iter(indexed.into_iter().map(|(id, ..)| id).chain(copied));
         thread::scope(|scope| {
             for index in (0..WORKER_COUNT).take_while(|_| is_ready) {
                 scope.spawn(move || self.run_worker(indexed, index < BACKGROUND_WORKER_COUNT));

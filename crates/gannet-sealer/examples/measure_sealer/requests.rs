@@ -34,7 +34,7 @@ pub fn count_requests(directory: &Path, exponent: f64, seal_after_hours: u64) {
         ]
         .map(|count| count as f64)
     };
-    let mut start = read_counts();
+    let (mut start, mut unuploaded_bytes) = (read_counts(), Vec::new());
     for minute in 0..(WARM_UP_DAYS + MEASURED_DAYS) * 1440 {
         if minute == WARM_UP_DAYS * 1440 {
             start = read_counts();
@@ -55,6 +55,10 @@ pub fn count_requests(directory: &Path, exponent: f64, seal_after_hours: u64) {
             batch.blocks.push((repository, block));
         }
         store.write_batch(&batch).unwrap();
+        // A prime, so that the samples fall at every time between two copies.
+        if minute >= WARM_UP_DAYS * 1440 && minute % 61 == 0 {
+            unuploaded_bytes.push(sealer.get_status().unwrap().unuploaded_bytes * SCALE);
+        }
         sealer.seal_due_blocks(minute * 60).unwrap();
     }
     let end = read_counts();
@@ -64,11 +68,12 @@ pub fn count_requests(directory: &Path, exponent: f64, seal_after_hours: u64) {
         sealer.get_status().unwrap().spool_bytes * SCALE,
     );
     println!(
-        "{:.0} GB a day; per GB {:.1} writes and {:.1} reads; {} objects; spool {:.0} GB",
+        "{:.0} GB a day; per GB {:.1} writes and {:.1} reads; {} objects; spool {:.0} GB, of which the bucket lacks {:.2} on average",
         gigabytes / MEASURED_DAYS as f64,
         write_count / gigabytes,
         read_count / gigabytes,
         bucket.get_objects().len(),
-        spool_bytes as f64 / 1e9
+        spool_bytes as f64 / 1e9,
+        unuploaded_bytes.iter().sum::<u64>() as f64 / unuploaded_bytes.len() as f64 / 1e9,
     );
 }

@@ -117,7 +117,9 @@ impl Content {
         if let Some(catalog) = &catalog {
             catalog.connect()?;
             if catalog.is_rebuilding() {
-                sealer.load_repository(&REPOSITORY, &catalog.list_packs(&REPOSITORY)?)?;
+                for id in sealer.load_copies()?.iter().chain([&REPOSITORY]) {
+                    sealer.load_repository(id, &catalog.list_packs(id)?)?;
+                }
                 sealer.finish_rebuild()?;
             }
         }

@@ -66,6 +66,7 @@ const SCHEMA: Schema = Schema {
         Migration::Sql(transfer::wants::REPAIR_UPGRADE),
         Migration::Sql(transfer::orphans::ORPHAN_UPGRADE),
         Migration::Sql(sealed::GENERATION_UPGRADE),
+        Migration::Sql(sealed::COPY_UPGRADE),
     ],
     is_durable: true,
 };
@@ -461,6 +462,7 @@ fn open_exclusive_index(path: &Path) -> Result<Database, DatabaseError> {
                 dropped::VERSION_6_UPGRADE,
                 sealed::SEALED_UPGRADE,
                 sealed::GENERATION_UPGRADE,
+                sealed::COPY_UPGRADE,
                 transfer::consumers::CONSUMER_UPGRADE,
             ];
             let statements = (statements.concat())

@@ -35,6 +35,7 @@ impl BlockStore {
             let blocks = list_ids(
                 "SELECT id FROM blocks WHERE repository = ?1 UNION ALL SELECT id FROM partial_blocks WHERE repository = ?1
                  UNION ALL SELECT id FROM sealed_blocks WHERE repository = ?1
+                 UNION ALL SELECT id FROM copied_blocks WHERE repository = ?1 AND NOT is_outdated
                  UNION ALL SELECT d.id FROM dropped_records d JOIN block_repositories r ON r.id = d.repository WHERE r.number = ?1
                  UNION ALL SELECT d.id FROM damaged_copies d JOIN block_repositories r ON r.id = d.repository WHERE r.number = ?1",
             )?;

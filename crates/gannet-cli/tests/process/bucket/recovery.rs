@@ -41,6 +41,52 @@ fn rebuilt_relay_serves_what_was_uploaded_and_devices_send_only_the_lost_spool()
 }
 
 #[test]
+fn unsealed_content_outlasts_the_machine_and_its_author_and_a_purge_leaves_no_copy() {
+    let Some(fixture) = Fixture::start() else {
+        return;
+    };
+    let mut relay = fixture.start_relay("relay", &["--release-grace", "1s"]);
+    let [alice, other] = ["alice", "other"].map(|name| {
+        let [device] = fixture.environment.create_team(&relay, [name]);
+        device
+    });
+    alice.write_file("secret.bin", generate_bytes(1, 300_000));
+    alice.commit();
+    alice.run_ok(&["sync"]);
+    let samples = sample_packs(&relay);
+    save_files(&alice, 1);
+    save_files(&other, 2);
+    let readers = [(&alice, "first"), (&other, "second")]
+        .map(|(author, name)| (author, fixture.add_reader(author, &relay, name)));
+    // A start uploads at once, and then every five minutes.
+    relay.restart();
+    let wait_for_upload = |relay: &Relay| {
+        wait_until("the bucket has everything", || {
+            (relay.fetch_page("/health")).contains("block_bytes 0\nunuploaded_operation_bytes 0")
+        })
+    };
+    wait_for_upload(&relay);
+    assert!(relay.read_metric("spool_bytes") > 3_300_000);
+    assert!(fixture.contains_sample(&samples));
+    alice.run_ok(&["purge", "secret.bin"]);
+    alice.run_ok(&["sync"]);
+    wait_until("the bucket lacks it", || !fixture.contains_sample(&samples));
+
+    relay.wipe();
+    for (author, (reader, url)) in &readers {
+        run_until_complete(reader, &["clone", url, "."]);
+        assert!(reader.read_files() == author.read_files());
+        author.run_ok(&["sync"]);
+    }
+    assert_eq!(relay.read_metric("received_block_bytes_total"), 0);
+    wait_for_upload(&relay);
+    flush_spool(&relay);
+    let objects = fixture.bucket.server.open_storage("relay").list("packs");
+    let stored_bytes: u64 = objects.unwrap().iter().map(|object| object.length).sum();
+    assert!((3_000_000..3_300_000).contains(&stored_bytes));
+}
+
+#[test]
 fn repository_that_cannot_be_read_yet_is_catching_up_while_another_is_served() {
     let Some(fixture) = Fixture::start() else {
         return;

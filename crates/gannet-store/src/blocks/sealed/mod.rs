@@ -5,6 +5,7 @@
 //! Each stored copy has a row until it is erased or replaced, so a pack with fewer rows than entries
 //! has bytes to remove. The index also has every sealed manifest, so no walk of a tree reads a pack.
 
+mod copies;
 mod manifests;
 mod moves;
 mod spool;
@@ -12,6 +13,7 @@ mod spool;
 use std::path::PathBuf;
 
 pub use super::volume::OnlineVolume;
+pub(super) use copies::COPY_UPGRADE;
 use gannet_core::{BlockId, RepositoryId};
 pub(crate) use manifests::read_sealed_header;
 pub(crate) use moves::remove_sealed_block;

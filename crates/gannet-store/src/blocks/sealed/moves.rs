@@ -8,6 +8,7 @@ use rusqlite::{Connection, params};
 
 use super::{
     BUCKET_VOLUME, SealedPack,
+    copies::mark_copies_outdated,
     manifests::{delete_unused_prefix, insert_prefix, select_prefix},
     spool::release_spooled_block,
 };
@@ -18,7 +19,7 @@ use crate::{
 };
 
 /// The most rows that one transaction inserts, which bounds the delay of other writers.
-const MAX_INSERTED_ROWS: usize = 4096;
+pub(super) const MAX_INSERTED_ROWS: usize = 4096;
 
 /// A block of a sealed pack.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -305,13 +306,14 @@ impl BlockStore {
     }
 }
 
-/// Removes every sealed copy of `block` from the index, which makes its packs due for a rewrite.
+/// Removes every sealed copy of `block` from the index, which makes its packs and the spool's copies due for a rewrite.
 /// Returns the bytes that counted as held.
 pub(crate) fn remove_sealed_block(
     connection: &Connection,
     repository: i64,
     block: &BlockId,
 ) -> Result<u64, StoreError> {
+    mark_copies_outdated(connection, repository, block)?;
     let copies = list_copies(connection, repository, block)?;
     if copies.is_empty() {
         return Ok(0);

@@ -1,9 +1,10 @@
 //! The chunks of each repository, as the trailers describe them.
 //!
 //! Packs apply in ascending order of their numbers. A chunk replaces all earlier ones from its start on, and
-//! one that would leave a gap is ignored. The remaining chunks are the repository's *chain*.
+//! one that would leave a gap is ignored. The remaining chunks are the repository's *chain*. In a partial copy, the
+//! chain starts anew at such a chunk.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use gannet_core::{Cursor, RepositoryId};
 use gannet_pack::{PackError, PackInfo, PackKind};
@@ -35,6 +36,8 @@ pub(crate) struct Index {
     waiting_chunks: HashMap<u8, Vec<(RepositoryId, Chunk)>>,
     /// The packs that are lost, which the next round drops.
     pub lost_packs: Vec<PackInfo>,
+    /// In a partial copy, the position of each repository up to which segments are left out.
+    pub starts: Option<HashMap<RepositoryId, u64>>,
 }
 
 #[derive(Default)]
@@ -71,8 +74,32 @@ impl Index {
             if end == chunk.after {
                 chunks.truncate(count);
                 chunks.push(chunk);
+            } else if self.starts.is_some() {
+                *chunks = vec![chunk];
             }
         }
+    }
+
+    pub fn get_start(&self, repository: &RepositoryId) -> u64 {
+        let start = (self.starts.as_ref()).and_then(|starts| starts.get(repository));
+        start.copied().unwrap_or(0)
+    }
+
+    /// Returns the packs of a partial copy that have only segments which it leaves out.
+    pub fn list_expired_packs(&self) -> Vec<PackInfo> {
+        if self.starts.is_none() {
+            return Vec::new();
+        }
+        let mut needed = HashSet::new();
+        for (repository, chain) in &self.chains {
+            let (start, chunks) = (self.get_start(repository), chain.chunks.iter());
+            let chunks = chunks.filter(|chunk| chunk.end.position > start);
+            needed.extend(chunks.map(|chunk| chunk.pack.number));
+        }
+        let packs = self.packs.values().flatten().copied();
+        packs
+            .filter(|pack| !needed.contains(&pack.number))
+            .collect()
     }
 }
 

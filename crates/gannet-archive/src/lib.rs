@@ -12,9 +12,9 @@ mod reader;
 mod restore;
 mod seal;
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
-use gannet_core::StorageError;
+use gannet_core::{RepositoryId, StorageError};
 use gannet_pack::{Catalog, PackError};
 use parking_lot::{Mutex, RwLock};
 pub use reader::ArchiveReader;
@@ -51,6 +51,12 @@ impl Archive {
     /// Makes no request.
     pub fn new(catalog: Arc<Catalog>) -> Self {
         Self::with_pack_bytes(catalog, 64 << 20)
+    }
+
+    /// Makes it a partial copy, which need not have the segments up to each repository's position in `starts`.
+    /// Later rounds leave those out, and drop the packs that have no others. Such a copy cannot be restored from.
+    pub fn set_starts(&self, starts: HashMap<RepositoryId, u64>) {
+        self.index.write().starts = Some(starts);
     }
 
     /// As [`Self::new`], with another length of packs than 64 MiB.

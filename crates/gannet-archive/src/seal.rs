@@ -2,7 +2,7 @@
 //!
 //! A merge reads the local history again, so it downloads nothing and costs no request of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use gannet_core::{
     Cursor, Encoded, History, RepositoryId, StorageError, list_entry_page, scan_entries,
@@ -80,6 +80,8 @@ impl Archive {
 
 impl Round<'_> {
     fn seal_and_merge(&mut self, tips: &[(RepositoryId, Cursor)]) -> Result<(), ArchiveError> {
+        (self.pending.dropped).extend(self.archive.index.read().list_expired_packs());
+        self.commit()?;
         let recent_packs = self.list_packs(Group::Recent);
         let recent_bytes: u64 = recent_packs.iter().map(|pack| pack.length).sum();
         let room = self.archive.pack_bytes.saturating_sub(recent_bytes);
@@ -154,6 +156,7 @@ impl Round<'_> {
                 let first = chain.chunks.iter().find(is_replaced);
                 first.map_or(chain.get_end().position, |chunk| chunk.after)
             });
+            let after = after.max(index.get_start(repository));
             (after < tip.position).then_some((*repository, (after, tip.position)))
         };
         tips.iter().filter_map(find_span).collect()
@@ -234,6 +237,12 @@ impl Round<'_> {
             index.chains.entry(*repository).or_default().is_verified = true;
         }
         index.apply_chunks(committed.chunks);
+        if index.starts.is_some() {
+            let numbers = HashSet::<_>::from_iter(committed.dropped.iter().map(|pack| pack.number));
+            for chain in index.chains.values_mut() {
+                (chain.chunks).retain(|chunk| !numbers.contains(&chunk.pack.number));
+            }
+        }
         drop(index);
         // The next commit deletes them, and the segments are sealed either way.
         if let Err(error) = catalog.delete_dropped() {

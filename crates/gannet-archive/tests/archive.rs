@@ -256,3 +256,43 @@ fn reader_returns_the_entries_and_segments_of_the_history_with_one_read_per_chun
     assert!(reader.read_leading_segments(None, id, &entries) == expected);
     assert_eq!(storage.get_read_count() - read_count, 3);
 }
+
+#[test]
+fn partial_copy_has_the_latest_segments_in_a_bounded_space() {
+    const KEPT_ROUND_COUNT: usize = 8;
+    let (storage, directory) = (Arc::<MemoryStorage>::default(), tempdir().unwrap());
+    let open_reader = || {
+        let archive = open_archive(&storage, directory.path());
+        archive.set_starts(Default::default());
+        archive.load_all().unwrap();
+        ArchiveReader::new(archive, 1 << 20)
+    };
+    let (history, mut reader) = (SharedHistory::default(), open_reader());
+    let mut generators = Vec::from_iter((0..6).map(|seed| history.create_repository(seed)));
+    let (mut earlier_tips, mut sizes) = (vec![Vec::new()], Vec::new());
+    for round in 0..80 {
+        // The first repository becomes dormant.
+        for generator in &mut generators[usize::from(round > 20)..] {
+            history.append_new(generator, 20);
+        }
+        if round % 9 == 8 {
+            reader = open_reader();
+        }
+        let (archive, tips) = (reader.get_archive(), history.list_tips());
+        let starts = &earlier_tips[earlier_tips.len().saturating_sub(KEPT_ROUND_COUNT)];
+        archive.set_starts(starts.iter().copied().collect());
+        (tips.iter()).for_each(|(id, _)| archive.verify(&history, id).unwrap());
+        archive.seal(&history, &tips, true, &|| true).unwrap();
+        for (id, start) in starts {
+            let expected = history.list_entries(id, *start, 10_000).unwrap();
+            assert!(reader.list_leading_entries(Some(&history), id, *start, 10_000) == expected);
+        }
+        earlier_tips.push(Vec::from_iter(
+            tips.iter().map(|(id, tip)| (*id, tip.position)),
+        ));
+        let objects = storage.get_objects().into_values();
+        sizes.push(objects.map(|object| object.len()).sum::<usize>());
+    }
+    let limit = 2 * sizes[KEPT_ROUND_COUNT - 1];
+    assert!(sizes.iter().all(|size| *size <= limit), "{sizes:?}");
+}

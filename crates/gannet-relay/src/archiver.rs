@@ -18,7 +18,7 @@ use crate::{
     RelayError,
     administration::Administration,
     bucket::{Bucket, RebuildQueue},
-    clustered::ClusteredStore,
+    clustered::{ClusteredStore, compute_copied_bytes},
 };
 
 /// The longest time from one round of sealing to the next. Each round costs the bucket two writes.
@@ -250,22 +250,35 @@ impl Archiver {
         Ok(())
     }
 
-    /// Runs a round if the log has grown by `min_bytes`. It does nothing on a disk that is nearly full.
+    /// Runs a round if the log has grown by `min_bytes`. On a disk that is nearly full, it deletes the packs instead.
     fn seal_locally(&self, min_bytes: u64) -> Result<(), RelayError> {
         let (mut sealed_length, store) = (self.local_length.lock(), &self.history.store);
-        let length = store.get_change_counter()?;
-        let has_room = || {
-            let space = DiskSpace::measure(self.history.directory.parent()?).ok()?;
-            (space.free_bytes > space.get_reserve_bytes() + LOCAL_HEADROOM_BYTES).then_some(())
+        let (length, directory) = (store.get_change_counter()?, &self.history.directory);
+        let has_room = |byte_count| {
+            let space = directory
+                .parent()
+                .and_then(|path| DiskSpace::measure(path).ok());
+            space.is_some_and(|space| {
+                space.free_bytes > space.get_reserve_bytes() + LOCAL_HEADROOM_BYTES + byte_count
+            })
         };
-        if length < *sealed_length + min_bytes || has_room().is_none() {
+        if directory.exists() && !has_room(0) {
+            tracing::info!("deleting the local packs of operations, since the disk is nearly full");
+            self.history.discard_packs();
+            *sealed_length = 0;
+        }
+        // Otherwise packs that were deleted for their space would be written again at once.
+        let has_room_to_start = directory.exists() || has_room(2 * compute_copied_bytes(length));
+        if length < *sealed_length + min_bytes || !has_room_to_start {
             return Ok(());
         }
         self.use_local_packs(|archive| {
             for repository in list_unverified(archive)? {
                 archive.verify(store, &repository)?;
             }
-            self.seal(archive, &self.list_tips()?, true, &|| has_room().is_some())
+            let tips = self.list_tips()?;
+            archive.set_starts(self.history.find_starts(&tips, length)?);
+            self.seal(archive, &tips, true, &|| has_room(0))
         })?;
         *sealed_length = length;
         Ok(())

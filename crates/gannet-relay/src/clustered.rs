@@ -1,6 +1,7 @@
 //! Reads a history from its local sealed packs where they have it, and otherwise from the log.
 
 use std::{
+    collections::HashMap,
     fs,
     path::{Path, PathBuf},
     sync::Arc,
@@ -8,22 +9,34 @@ use std::{
 
 use gannet_archive::{Archive, ArchiveReader};
 use gannet_core::{
-    BranchIndex, History, RepositoryId, RepositoryPrefix, RepositoryState, Segment, SegmentEntry,
-    SegmentSource, StorageError, Totals,
+    BranchIndex, Cursor, History, RepositoryId, RepositoryPrefix, RepositoryState, Segment,
+    SegmentEntry, SegmentSource, StorageError, Totals,
 };
 use gannet_pack::{Catalog, LocalStorage, PackError};
-use gannet_store::Store;
-use parking_lot::RwLock;
+use gannet_store::{Store, StoreError};
+use parking_lot::{Mutex, RwLock};
 
 const DIRECTORY_NAME: &str = "history-packs";
+/// The copy has the last part of the log, which is what devices catch up with. Its packs take at most twice as much.
+const COPIED_LOG_DIVISOR: u64 = 10;
+const MIN_COPIED_BYTES: u64 = 64 << 20;
 
-/// A store, with a copy of its segments that is clustered by repository. The copy can be deleted at any time.
+/// Returns how much the copy has of a log of `log_length` bytes.
+pub fn compute_copied_bytes(log_length: u64) -> u64 {
+    (log_length / COPIED_LOG_DIVISOR)
+        .max(MIN_COPIED_BYTES)
+        .min(log_length)
+}
+
+/// A store, with a copy of its latest segments that is clustered by repository. The copy can be deleted at any time.
 pub struct ClusteredStore {
     pub store: Store,
     pub directory: PathBuf,
     secret: [u8; 32],
     cache_bytes: usize,
     reader: RwLock<Option<Arc<ArchiveReader>>>,
+    /// The last result of [`Self::find_starts`].
+    starts: Mutex<HashMap<RepositoryId, u64>>,
 }
 
 impl ClusteredStore {
@@ -35,6 +48,7 @@ impl ClusteredStore {
             secret,
             cache_bytes,
             reader: RwLock::default(),
+            starts: Mutex::default(),
         }
     }
 
@@ -45,11 +59,31 @@ impl ClusteredStore {
             None => {
                 let storage = Arc::new(LocalStorage::open(&self.directory)?);
                 let catalog = Catalog::new(storage, self.secret, &self.directory.join("state"))?;
-                let reader = ArchiveReader::new(Archive::new(catalog.into()), self.cache_bytes);
+                let archive = Archive::new(catalog.into());
+                archive.set_starts(HashMap::new());
+                let reader = ArchiveReader::new(archive, self.cache_bytes);
                 self.reader.write().insert(reader.into()).clone()
             }
         };
         reader.get_archive().load_all().map(|()| reader)
+    }
+
+    /// Returns, for each repository of `tips`, the position after which the copy has its segments.
+    pub fn find_starts(
+        &self,
+        tips: &[(RepositoryId, Cursor)],
+        log_length: u64,
+    ) -> Result<HashMap<RepositoryId, u64>, StoreError> {
+        let (offset, mut starts) = (
+            log_length - compute_copied_bytes(log_length),
+            self.starts.lock(),
+        );
+        for (repository, tip) in tips {
+            let start = starts.entry(*repository).or_default();
+            *start =
+                (self.store).find_position_before(repository, offset, *start..=tip.position)?;
+        }
+        Ok(starts.clone())
     }
 
     /// Deletes the copy.

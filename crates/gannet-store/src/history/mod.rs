@@ -238,6 +238,28 @@ impl Store {
         Ok(summaries.into_iter().map(get_totals).collect())
     }
 
+    /// Returns the last position of `repository` whose segment starts before `offset` in the log, which is known to be within `positions`.
+    pub fn find_position_before(
+        &self,
+        repository: &RepositoryId,
+        offset: u64,
+        positions: std::ops::RangeInclusive<u64>,
+    ) -> Result<u64, StoreError> {
+        self.read_repository(repository, |view| {
+            // The first probe is the lowest, since the result rarely differs from that of the last call.
+            let (mut low, mut high) = positions.into_inner();
+            let mut after = low;
+            while low < high {
+                match view.list_rows(after, 1)?.pop() {
+                    Some(row) if row.range.start < offset => low = after + 1,
+                    _ => high = after,
+                }
+                after = low.midpoint(high);
+            }
+            Ok(low)
+        })
+    }
+
     /// Returns the remotes that have a checkpoint for `repository`.
     pub fn list_remotes(&self, repository: &RepositoryId) -> Result<Vec<PeerKey>, StoreError> {
         self.read(|connection| index::list_remotes(connection, repository))

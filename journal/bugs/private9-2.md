@@ -1,4 +1,4 @@
-# private9-2: An invitation link is synced in formats that the manual lists as searched (open)
+# private9-2: An invitation link is synced in formats that the manual lists as searched
 
 **Found by** the independent tester of ignore rules and the search for secrets.
 
@@ -6,8 +6,11 @@
 
 **Cause** Containers are searched as raw bytes, and UTF-16 only after a leading byte order mark. `is_text_file` rejects control characters. `detect_compression` misses skippable frames. `remove_markup` gets only the buffered 16 MiB. Zstandard's window limit counts as damage.
 
-**Fix** In part. UTF-16 is searched at any offset, a file without a zero byte in its first 8 KiB is searched as text, and a skippable frame starts a Zstandard file.
+**Fix** UTF-16 is searched at any offset, a file without a zero byte in its first 8 KiB is searched as text, and a skippable frame starts a Zstandard file.
 
-**Still open,** and not attempted: a link across two SQLite pages (the default case), split XML elements after 16 MiB (`--large-xml`), and a Zstandard window above 128 MiB. The first needs a reader of overflow chains, the second a streaming removal of markup. The manual names all three.
+Markup is removed from every window of a large member. In a database, the kilobyte on each side of every link to an overflow page is searched as one text. That needs no walk of the trees, so it
+happens in the same pass, and it covers the deleted rows in free pages.
+
+**Limits** A Zstandard window above 128 MiB, and a split link in a database inside a tar file or above 16 MiB inside an archive.
 
 **Test** `crates/gannet-cli/tests/regressions/members/invitation_in_searched_format_is_synced.py`

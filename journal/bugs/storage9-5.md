@@ -1,4 +1,4 @@
-# storage9-5: A damaged version is lost although the edited file has all its bytes (open)
+# storage9-5: A damaged version is lost although the edited file has all its bytes
 
 **Found by** the independent tester of 3398f404.
 
@@ -6,6 +6,7 @@
 
 **Cause** `rebuild_shifted_chunks` looks for a single block only at the end of the file.
 
-**Fix** None was attempted. The only block has no neighbor that shows its shift, so each offset would need one compression and hash of the block. The tester's second case, a file with zeros, is [storage9-7](storage9-7.md).
+**Fix** The only block has no neighbor that shows its shift, but its digest is known, so an offset costs one hash and no compression. The starts of lines are tried first, and then the other offsets,
+within the file's first 2 MiB and until 8 GiB are hashed: 32,768 offsets for the largest such block. It runs only after damage. The tester's second case, a file with zeros, is [storage9-7](storage9-7.md).
 
 **Test** `crates/gannet-cli/tests/regressions/custody/edit_of_damaged_version_loses_it.py`

@@ -34,7 +34,7 @@ use rayon::prelude::*;
 
 pub use block::measure_compressed;
 pub use changes::ChangedPages;
-pub use delta::preview::read_preview;
+pub use delta::{VersionReader, preview::read_preview};
 use gannet_model::BlockContent;
 pub use image::create_preview;
 pub use local_copy::{ReadAt, read_from_local_copy};

@@ -16,12 +16,17 @@ use gannet_model::{BlockContent, keys::Zeroizing};
 use super::{
     BlockSink, BlockSource, ContentError, ContentWriter, MAX_CHUNK_BYTES, PreviousVersion,
     block::{BlockReference, derive_block_secret, reseal_chunk},
+    compute_digest,
     delta::{Chain, Layout, deflate::TokenChain},
     manifest::TreeIterator,
 };
 
 /// The most spans of a file that are searched for the bytes of its data blocks.
 const MAX_SPANS: usize = 1 << 20;
+/// The start of a file that is searched for a version of one block.
+const MAX_SEARCHED_BYTES: u64 = 2 * MAX_CHUNK_BYTES as u64;
+/// What that search may hash, which takes a few seconds.
+const MAX_HASHED_BYTES: u64 = 8 << 30;
 
 /// One block of a version.
 enum Part<'a> {
@@ -134,8 +139,9 @@ fn rebuild_shifted_chunks(
         // The missing root may be the only data block. `rebuild_blocks` looks for it at offset 0.
         if let Some(root) = previous.get_root()
             && root.size <= file_size.min(MAX_CHUNK_BYTES as u64)
+            && let Some(offset) = find_content_offset(&root, file, file_size)
         {
-            let range = file_size - root.size..file_size;
+            let range = offset..offset + root.size;
             rebuild_chunk(sink, &block_secrets, &root, &[range], file)?;
         }
         return Ok(());
@@ -192,6 +198,30 @@ fn rebuild_shifted_chunks(
         Ok(true)
     })
     .map(drop)
+}
+
+/// Returns an offset at which `file`, which has `file_size` bytes, has the plaintext of `block`.
+///
+/// Only its digest is known, so each offset costs one hash. The end of the file and the starts of lines come first.
+fn find_content_offset(
+    block: &BlockReference,
+    file: &mut (impl Read + Seek),
+    file_size: u64,
+) -> Option<u64> {
+    let (size, last_offset) = (block.size as usize, file_size - block.size);
+    let has_digest = |bytes: &[u8]| compute_digest(bytes) == block.digest;
+    let mut read_range = |range| read_ranges(file, &[range]).ok();
+    if has_digest(&read_range(last_offset..file_size)?) {
+        return Some(last_offset);
+    }
+    let bytes = read_range(0..file_size.min(MAX_SEARCHED_BYTES))?;
+    let offsets = 1..=bytes.len() - size;
+    let is_line_start = |offset: &usize| bytes[offset - 1] == b'\n';
+    (offsets.clone().filter(is_line_start))
+        .chain(offsets.filter(|offset| !is_line_start(offset)))
+        .take((MAX_HASHED_BYTES / block.size.max(1)) as usize)
+        .find(|offset| has_digest(&bytes[*offset..][..size]))
+        .map(|offset| offset as u64)
 }
 
 /// Returns the items at `index - 1` and `index`, as far as they exist.

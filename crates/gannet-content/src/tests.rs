@@ -163,6 +163,32 @@ fn insertion_and_append_store_few_new_bytes_across_an_epoch() {
 }
 
 #[test]
+fn version_reader_takes_earlier_versions_from_the_newest_chain() {
+    let (blocks, mut bytes) = (MemoryBlocks::default(), vec![0; 600_000]);
+    blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+    let mut versions = vec![(write(&blocks, &SECRET, &bytes), bytes.clone())];
+    for index in 1..8 {
+        let (content, size) = (&versions[index - 1].0, bytes.len() as u64);
+        let previous = PreviousVersion::load(&blocks, content, size).unwrap();
+        bytes.splice(index * 70_000..index * 70_000, [index as u8; 40]);
+        versions.push((
+            write_next(&blocks, &SECRET, &bytes, &previous),
+            bytes.clone(),
+        ));
+    }
+    let mut reader = VersionReader::default();
+    for (content, expected) in versions.iter().rev() {
+        let mut actual = Vec::new();
+        (reader.read_version(&blocks, content, expected.len() as u64, &mut actual)).unwrap();
+        assert!(actual == *expected);
+        blocks.0.lock().clear();
+    }
+    let (mut content, bytes) = versions.swap_remove(3);
+    content.digest[0] ^= 1;
+    assert!((reader.read_version(&blocks, &content, bytes.len() as u64, &mut io::sink())).is_err());
+}
+
+#[test]
 fn absent_block_of_the_previous_version_is_sealed_again() {
     let bytes = generate_bytes(4, 3 << 20);
     let blocks = MemoryBlocks::default();

@@ -7,7 +7,7 @@ use tempfile::TempDir;
 use crate::{
     Difference, History, Lineage, MergeOptions, PagedFile, Result, VersionId, VersionStore,
     difference::compute_difference,
-    driver::{MergeDriver, Value},
+    driver::{MergeDriver, Value, VersionSource},
     drivers::{CsvDriver, SqliteDriver, TextDriver, for_each_csv_key},
     engine::{Engine, Rules},
     error::{MergeError, refuse},
@@ -159,6 +159,18 @@ impl Format {
     /// Returns the lineage of the file `new` with the file `old` as its only parent.
     pub fn compare(self, old: &Path, new: &Path) -> Result<Lineage> {
         with_driver!(self, driver => driver.compare(Some(&driver.open(old)?), &driver.open(new)?))
+    }
+
+    /// Like [`Self::compare`], where the new file is the version `id` of `store`, which has `digest`.
+    pub fn compare_edit(
+        self,
+        old: &Path,
+        store: &dyn VersionStore,
+        id: VersionId,
+        digest: &[u8; 32],
+    ) -> Result<Lineage> {
+        let new = VersionSource { store, id, digest };
+        with_driver!(self, driver => driver.compare(Some(&driver.open(old)?), &driver.open_version(&new)?))
     }
 
     /// Like [`Self::compare`], for two versions of `history`.

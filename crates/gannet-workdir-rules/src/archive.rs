@@ -6,13 +6,13 @@ use std::{
 };
 
 use bzip2::read::MultiBzDecoder;
-use flate2::read::{DeflateDecoder, MultiGzDecoder};
+use flate2::read::MultiGzDecoder;
 use gannet_model::secret_text::{SECRET_STARTS, is_utf16};
 use lzma_rust2::{LzmaReader, XzReader};
 use quick_xml::{Reader, events::Event};
 use rawzip::{CompressionMethod, ErrorKind, RECOMMENDED_BUFFER_SIZE, ZipArchive};
 
-use crate::origin::{GZIP_MAGIC, ZIP_MAGIC};
+use crate::origin::{GZIP_MAGIC, ZIP_MAGIC, create_inflater};
 
 /// The most archives around a visited member. A document in a ZIP file in a gzip file has 3.
 const MAX_ARCHIVE_DEPTH: usize = 4;
@@ -20,7 +20,7 @@ const MAX_ARCHIVE_DEPTH: usize = 4;
 const MIN_MEMBER_BYTES: u64 = 256;
 /// The same for a method other than deflate, whose decoder is costly to start.
 const MIN_DECODER_BYTES: u64 = 16 << 10;
-/// The start of a member that is held in memory, as a nested ZIP file and the removal of markup require.
+/// The start of a member that is held in memory, as a nested ZIP file requires.
 const MAX_BUFFERED_BYTES: u64 = 16 << 20;
 /// The largest LZMA dictionary. That of `xz -9` has 64 MiB.
 const MAX_DICTIONARY_BYTES: u32 = 256 << 20;
@@ -30,6 +30,7 @@ const MAX_UNLOCKED_BYTES: u64 = 4 << 20;
 const WINDOW_BYTES: u64 = 1 << 20;
 /// The longest text that is certain to be whole in some window.
 pub const WINDOW_OVERLAP_BYTES: usize = 64 << 10;
+const INPUT_BUFFER_BYTES: usize = 64 << 10;
 const XZ_MAGIC: &[u8] = b"\xfd7zXZ\0";
 const ZSTD_MAGIC: &[u8] = b"\x28\xb5\x2f\xfd";
 
@@ -158,13 +159,20 @@ impl ArchiveReader<'_> {
         let is_whole = result.is_err() || (content.len() as u64) < MAX_BUFFERED_BYTES;
         result.map_or_else(ignore_damage, |_| Ok(()))?;
         self.consume_bytes(min_bytes.max(content.len() as u64));
-        if (content.starts_with(b"<") || content.starts_with("\u{feff}<".as_bytes()))
-            && may_have_secret_text(&content)
-        {
-            (self.visit)(&remove_markup(&content));
-        }
+        let is_xml = content.starts_with(b"<") || content.starts_with("\u{feff}<".as_bytes());
+        let visit = &mut *self.visit;
+        let mut visit_text = |text: &[u8]| {
+            // A later window starts within a tag or a text, which the window before has too.
+            let xml = &text[memchr::memchr(b'<', text)
+                .filter(|_| is_xml)
+                .unwrap_or(text.len())..];
+            if may_have_secret_text(xml) {
+                visit(&remove_markup(xml));
+            }
+            visit(text);
+        };
         if is_whole {
-            (self.visit)(&content);
+            visit_text(&content);
             return match depth < MAX_ARCHIVE_DEPTH {
                 true => self.read_archive(Cursor::new(&content[..]), depth + 1),
                 false => Ok(()),
@@ -173,7 +181,7 @@ impl ArchiveReader<'_> {
         let (initial_limit, mut whole) = (member.limit(), content.as_slice().chain(&mut member));
         match detect_compression(&content).filter(|_| depth < MAX_ARCHIVE_DEPTH) {
             Some(method) => self.read_compressed(method, &mut whole, depth + 1)?,
-            None => visit_windows(whole, self.visit).or_else(ignore_damage)?,
+            None => visit_windows(whole, &mut visit_text).or_else(ignore_damage)?,
         }
         self.consume_bytes(initial_limit - member.limit());
         Ok(())
@@ -227,7 +235,10 @@ fn create_decoder<'a>(method: Method, input: &'a mut dyn Read) -> io::Result<Box
     };
     Ok(match method {
         CompressionMethod::STORE => Box::new(input),
-        CompressionMethod::DEFLATE => Box::new(DeflateDecoder::new(input)),
+        CompressionMethod::DEFLATE => Box::new(create_inflater(BufReader::with_capacity(
+            INPUT_BUFFER_BYTES,
+            input,
+        ))),
         CompressionMethod::BZIP2 => Box::new(MultiBzDecoder::new(input)),
         CompressionMethod::ZSTD => Box::new(zstd::Decoder::new(input)?),
         CompressionMethod::XZ => {
@@ -347,7 +358,13 @@ fn may_have_secret_text(xml: &[u8]) -> bool {
 fn remove_markup(xml: &[u8]) -> Vec<u8> {
     let valid = xml.utf8_chunks().next().map_or("", |chunk| chunk.valid());
     let (mut reader, mut text) = (Reader::from_str(valid), Vec::new());
-    reader.config_mut().expand_empty_elements = true;
+    let config = reader.config_mut();
+    // A window has the ends of elements that start before it.
+    (
+        config.expand_empty_elements,
+        config.check_end_names,
+        config.allow_unmatched_ends,
+    ) = (true, false, true);
     loop {
         match reader.read_event() {
             Ok(Event::Text(part)) => text.extend_from_slice(part.as_bytes()),

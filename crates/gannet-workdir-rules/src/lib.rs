@@ -42,7 +42,7 @@ pub use self::{
     renames::{PathMatch, pair_paths},
     rewrites::list_rewritten_paths,
     sketch::LineSketch,
-    sqlite::{RangeReader, read_slice_range},
+    sqlite::{RangeReader, read_slice_range, visit_page_joints},
 };
 
 /// The BLAKE3 hash of a file's content.

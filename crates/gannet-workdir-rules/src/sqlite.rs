@@ -35,6 +35,56 @@ pub fn read_slice_range(content: &[u8], offset: u64, buffer: &mut [u8]) -> io::R
     remaining.unwrap_or_default().read_exact(buffer)
 }
 
+/// Visits the bytes on both sides of each place at which a row continues on another page, for the database's pages in `window`.
+/// That starts at `offset`, which is a multiple of every page size. Free pages count, since they keep deleted rows.
+pub fn visit_page_joints(
+    read_range: RangeReader,
+    window: &[u8],
+    offset: u64,
+    visit: &mut dyn FnMut(&[u8]),
+) {
+    const SIDE_BYTES: usize = 1024;
+    let Some(Pages {
+        page_bytes,
+        usable_bytes,
+        ..
+    }) = Pages::open(read_range)
+    else {
+        return;
+    };
+    let mut joint = Vec::new();
+    let mut visit_joint = |payload: &[u8], next: Option<u32>| {
+        let Some(next_index) = next.and_then(|number| number.checked_sub(1)) else {
+            return;
+        };
+        let tail = &payload[payload.len().saturating_sub(SIDE_BYTES)..];
+        joint.clear();
+        joint.extend_from_slice(tail);
+        joint.resize(tail.len() + SIDE_BYTES.min(usable_bytes - 4), 0);
+        if read_range(
+            u64::from(next_index) * page_bytes as u64 + 4,
+            &mut joint[tail.len()..],
+        )
+        .is_ok()
+        {
+            visit(&joint);
+        }
+    };
+    for (bytes, index) in window
+        .chunks_exact(page_bytes)
+        .zip(offset / page_bytes as u64..)
+    {
+        let bytes = &bytes[..usable_bytes];
+        match Page::parse(index as u32 + 1, bytes) {
+            Some(page) => (page.iter_cells().map_while(|cell| cell))
+                .filter(|cell| cell.payload_bytes > cell.local_payload.len() as u64)
+                .for_each(|cell| visit_joint(cell.local_payload, cell.overflow_page)),
+            // An overflow page starts with the number of the next.
+            None => visit_joint(bytes, read_u32(bytes, 0)),
+        }
+    }
+}
+
 /// Returns whether SQLite or GDAL derives `table` from the user's tables.
 pub(crate) fn is_derived_table(table: &[u8]) -> bool {
     (DERIVED_TABLE_PREFIXES.iter()).any(|prefix| table.starts_with(prefix))

@@ -74,11 +74,16 @@ impl Locked<'_> {
                         entries.extend(versions.tree.list_live_entries(&path)?);
                     }
                     // Power loss can undo the records after a later sync has superseded the new version.
+                    // A live one is claimed if a conflict copy has the same content.
                     if let Some(position) = position
                         && find_equal_entry(&entries, &fingerprint, true).is_none()
                     {
-                        entries =
-                            (self.workdir).list_unrecorded_versions(&versions, &path, position)?;
+                        entries = (self.workdir).list_later_own_versions(
+                            &versions.tree,
+                            &path,
+                            position,
+                            |_| true,
+                        )?;
                     }
                     match find_equal_entry(&entries, &fingerprint, true) {
                         Some(entry) if !old_base.is_some_and(|base| base.overlaps(&entry.base)) => {

@@ -181,11 +181,20 @@ impl Workdir {
                 .iter()
                 .any(|entry| entry.base.versions.contains(version))
         };
+        self.list_later_own_versions(&versions.tree, path, position, is_superseded)
+    }
+
+    /// Returns the versions of `path` that this device wrote after `position`, and that satisfy `is_included`.
+    pub(super) fn list_later_own_versions(
+        &self,
+        tree: &Tree,
+        path: &TreePath,
+        position: u64,
+        is_included: impl Fn(&VersionRef) -> bool,
+    ) -> Result<Vec<FileEntry>> {
         let mut entries = Vec::new();
-        for entry in self.list_own_versions(path, is_superseded)? {
-            let version =
-                self.repository
-                    .find_version(&versions.tree, path, &entry.base.versions[0])?;
+        for entry in self.list_own_versions(path, is_included)? {
+            let version = (self.repository).find_version(tree, path, &entry.base.versions[0])?;
             entries.extend(version.filter(|version| version.position > position));
         }
         Ok(entries)

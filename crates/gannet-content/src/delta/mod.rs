@@ -16,11 +16,13 @@ mod rebase;
 mod refine;
 #[cfg(test)]
 mod tests;
+mod version_reader;
 
 pub(super) use differ::Differ;
 pub(super) use layout::{Chain, Layout, Span};
 pub(super) use pieces::{Origin, PieceTable};
 pub(super) use range_reader::{RangeReader, iter_windows};
+pub use version_reader::VersionReader;
 
 /// The most pieces in all deltas of a chain together, and in each table that composing them gives.
 const MAX_PIECES: usize = 1 << 19;

@@ -15,9 +15,9 @@ mod rows;
 pub(crate) mod tests;
 mod upload;
 
-use std::io::Read;
+use std::io::{BufRead, Read};
 
-use flate2::bufread::{DeflateDecoder, MultiGzDecoder};
+use flate2::bufread::MultiGzDecoder;
 use rawzip::{CompressionMethod, ZipArchive, ZipFileHeaderRecord, ZipSliceArchive};
 
 pub use self::{
@@ -321,8 +321,13 @@ fn read_member(
     let data = archive.get_entry(entry.wayfinder()).ok()?.data();
     match entry.compression_method() {
         CompressionMethod::STORE => read_bounded(data, max_bytes),
-        _ => read_bounded(DeflateDecoder::new(data), max_bytes),
+        _ => read_bounded(create_inflater(data), max_bytes),
     }
+}
+
+/// Returns a decoder of the raw deflate stream `input`. That of `flate2` takes four times as long, and `png` fixes its backend.
+pub(crate) fn create_inflater(input: impl BufRead) -> impl Read {
+    sirocco::inflate::Reader::new(sirocco::Format::Deflate, input)
 }
 
 /// Returns `None` if `reader` fails or has more than `max_bytes`.

@@ -15,7 +15,9 @@ use gannet_model::{
     secret_text::{EmbeddedSecret, SecretCollector, is_utf16},
 };
 use gannet_platform::vfs::{self as fs, File, TemporaryFile};
-use gannet_workdir_rules::{WINDOW_OVERLAP_BYTES, visit_archive_members, visit_windows};
+use gannet_workdir_rules::{
+    WINDOW_OVERLAP_BYTES, read_slice_range, visit_archive_members, visit_page_joints, visit_windows,
+};
 
 use super::compute_prefix_digest;
 use crate::{
@@ -117,7 +119,7 @@ impl Workdir {
         digest: &Digest,
     ) -> io::Result<Result<bool>> {
         let collect = |collector: &mut SecretCollector| {
-            collector.search(content);
+            search_bytes(collector, content);
             search_members(collector, Cursor::new(content), content.len() as u64)
         };
         self.search_with_cache(path, digest, collect, || true)
@@ -145,13 +147,30 @@ impl Workdir {
             });
             if !head.contains(&0) || is_container || is_utf16(&head) {
                 // Only its first bytes show that a text is UTF-16.
-                let start = if is_utf16(&head) {
+                let is_database = head.starts_with(gannet_merge::SQLITE_MAGIC);
+                let start = if is_utf16(&head) || is_database {
                     0
                 } else {
                     prefix_bytes.saturating_sub(WINDOW_OVERLAP_BYTES as u64)
                 };
                 file.seek(io::SeekFrom::Start(start))?;
-                visit_windows(file.take(size - start), &mut |text| collector.search(text))?;
+                let (source, mut offset, mut seek_result) = (file, 0, Ok(0));
+                let read_range = |offset, buffer: &mut [u8]| source.read_exact_at(buffer, offset);
+                visit_windows(source.take(size - start), &mut |text| {
+                    collector.search(text);
+                    if is_database {
+                        visit_page_joints(&read_range, text, offset, &mut |joint| {
+                            collector.search(joint)
+                        });
+                        // On Windows, a read at an offset moves the file's own.
+                        if seek_result.is_ok() {
+                            seek_result =
+                                file.seek(io::SeekFrom::Start(offset + text.len() as u64));
+                        }
+                        offset += text.len().saturating_sub(WINDOW_OVERLAP_BYTES) as u64;
+                    }
+                })?;
+                seek_result?;
             }
             search_members(collector, file, size)
         };
@@ -237,7 +256,16 @@ fn search_members(
     size: u64,
 ) -> io::Result<()> {
     let max_bytes = MIN_DECOMPRESSED_BYTES.max(size.saturating_mul(MAX_COMPRESSION_RATIO));
-    visit_archive_members(source, max_bytes, &mut |text| collector.search(text))
+    visit_archive_members(source, max_bytes, &mut |text| search_bytes(collector, text))
+}
+
+/// Searches `content`, and if it is a database, also the rows that span its pages.
+fn search_bytes(collector: &mut SecretCollector, content: &[u8]) {
+    collector.search(content);
+    let read_range = |offset, buffer: &mut [u8]| read_slice_range(content, offset, buffer);
+    visit_page_joints(&read_range, content, 0, &mut |joint| {
+        collector.search(joint)
+    });
 }
 
 /// Returns the first of `secrets` that is a secret key, or a link that the device of `repository` does not know to have ended.

@@ -307,6 +307,7 @@ impl FileManager<'_> {
             let store = directory.lock()?;
             let mut tokens = store.directory.list_tokens();
             tokens.retain(|token| !used_tokens.contains(token));
+            store.end_revision()?;
             store.remove_views(&tokens);
             store.write_cached(OUTCOMES_NAME, &new)?;
             // A working file is about to hold each new view, and retention may release what it was merged from.

@@ -6,7 +6,8 @@
 use std::{
     fs,
     io::{self, Write},
-    path::PathBuf,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::{Duration, SystemTime},
 };
 
@@ -32,7 +33,7 @@ const CONTENT_DIRECTORY: &str = "content";
 const CACHE_DIRECTORY: &str = "cache";
 /// For each large database, the file of which its views are patches.
 const REFERENCE_DIRECTORY: &str = "references";
-/// A cached value: a random number that each lock replaces. It is absent while the lock is held.
+/// A cached value: a random number that each change of the views or the outcomes replaces. It is absent during that change.
 const REVISION_NAME: &str = "revision";
 /// A cached value: the number of purges whose content no reference has.
 const PURGE_COUNT_NAME: &str = "purge-count";
@@ -47,8 +48,9 @@ pub(super) struct ViewDirectory(PathBuf);
 /// Exclusive access. Whoever also needs the repository's writer takes that first.
 pub(super) struct ViewStore {
     pub directory: ViewDirectory,
-    /// It is empty at first, and is removed with the lock.
+    /// It is empty at first, and is emptied with the lock.
     pub temporary_directory: PathBuf,
+    has_ended_revision: AtomicBool,
     _lock: LockedFile,
 }
 
@@ -117,23 +119,17 @@ impl ViewDirectory {
     pub fn lock(self) -> Result<ViewStore> {
         let lock = acquire_lock(&self.0.join("lock"))?;
         let temporary_directory = self.0.join(TEMPORARY_DIRECTORY);
-        // It exists only after a crash.
-        let _ = fs::remove_dir_all(&temporary_directory);
+        // It has entries only after a crash.
+        empty_directory(&temporary_directory);
         for path in
             [CONTENT_DIRECTORY, CACHE_DIRECTORY, TEMPORARY_DIRECTORY].map(|name| self.0.join(name))
         {
             fs::create_dir_all(&path).map_err(WorkdirError::from_io("create", &path))?;
         }
-        let revision_path = self.0.join(CACHE_DIRECTORY).join(REVISION_NAME);
-        match fs::remove_file(&revision_path) {
-            Err(error) if !is_absent(&error) => {
-                return Err(WorkdirError::from_io("remove", &revision_path)(error));
-            }
-            _ => {}
-        }
         Ok(ViewStore {
             directory: self,
             temporary_directory,
+            has_ended_revision: AtomicBool::new(false),
             _lock: lock,
         })
     }
@@ -198,6 +194,7 @@ impl ViewDirectory {
         .count();
         if self.read_cached(PURGE_COUNT_NAME).unwrap_or(0) != purge_count {
             let store = self.lock()?;
+            store.end_revision()?;
             store
                 .erase_references()
                 .map_err(WorkdirError::from_io("remove", &directory))?;
@@ -233,18 +230,37 @@ impl ViewDirectory {
 }
 
 impl ViewStore {
+    /// Must precede each change that a process without the lock could otherwise miss.
+    pub fn end_revision(&self) -> Result<()> {
+        if !self.has_ended_revision.load(Relaxed) {
+            let path = self.directory.0.join(CACHE_DIRECTORY).join(REVISION_NAME);
+            match fs::remove_file(&path) {
+                Err(error) if !is_absent(&error) => {
+                    return Err(WorkdirError::from_io("remove", &path)(error));
+                }
+                _ => self.has_ended_revision.store(true, Relaxed),
+            }
+        }
+        Ok(())
+    }
+
     /// Replaces the value `name`, without a flush. What power loss leaves of it is no JSON, and counts as absent.
     pub fn write_cached(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        self.end_revision()?;
+        self.write_value(name, value)
+    }
+
+    /// Like [`Self::write_cached`], for a value that is read only under the lock.
+    pub fn write_value(&self, name: &str, value: &impl Serialize) -> Result<()> {
         let bytes = serde_json::to_vec(value).expect("every key is a string");
         let (temporary_path, path) = (
             self.temporary_directory.join("cached"),
             self.directory.0.join(CACHE_DIRECTORY).join(name),
         );
-        // A failed write may have left one.
-        let _ = fs::remove_file(&temporary_path);
         (gannet_platform::create_new_file(&temporary_path, 0o600))
             .and_then(|mut file| file.write_all(&bytes))
             .and_then(|()| gannet_platform::rename_file(&temporary_path, &path))
+            .inspect_err(|_| drop(fs::remove_file(&temporary_path)))
             .map_err(WorkdirError::from_io("write", &path))
     }
 
@@ -322,11 +338,20 @@ impl ViewStore {
 
 impl Drop for ViewStore {
     fn drop(&mut self) {
-        // Without it, no process keeps what it has read.
-        let _ = self.write_cached(
-            REVISION_NAME,
-            &u64::from_le_bytes(gannet_core::generate_random()),
-        );
-        let _ = fs::remove_dir_all(&self.temporary_directory);
+        if *self.has_ended_revision.get_mut() || self.directory.read_revision().is_none() {
+            // Without it, no process keeps what it has read.
+            let _ = self.write_value(
+                REVISION_NAME,
+                &u64::from_le_bytes(gannet_core::generate_random()),
+            );
+        }
+        empty_directory(&self.temporary_directory);
+    }
+}
+
+/// The next lock tries again whatever it cannot remove.
+fn empty_directory(path: &Path) {
+    for entry in fs::read_dir(path).into_iter().flatten().flatten() {
+        let _ = PagedFile::remove(&entry.path());
     }
 }

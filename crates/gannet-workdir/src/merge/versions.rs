@@ -5,10 +5,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, BufWriter, Write},
     panic::{AssertUnwindSafe, catch_unwind},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
-use gannet_content::read_blocks;
+use gannet_content::VersionReader;
 use gannet_core::{BlockId, Locator, OperationId};
 use gannet_local::{FileEntry, LocalError, LocalRepository, LogOptions};
 use gannet_merge::{
@@ -67,8 +67,8 @@ pub(super) struct PathVersions<'a> {
     other_files: Vec<(String, VersionId)>,
     /// The paths that [`Self::add_other_files`] found with a number that may be a key.
     other_paths: Vec<String>,
-    /// Held while blocks are decrypted, since each reader has its own buffers.
-    read_lock: Mutex<()>,
+    /// One version is read at a time, since a large one has its own buffers.
+    reader: Mutex<VersionReader>,
 }
 
 fn to_version_id(&VersionRef { depth, id_prefix }: &VersionRef) -> VersionId {
@@ -175,7 +175,7 @@ impl<'a> PathVersions<'a> {
             awaited: Vec::new(),
             other_files: Vec::new(),
             other_paths: Vec::new(),
-            read_lock: Mutex::default(),
+            reader: Mutex::default(),
         };
         versions.recreations = versions.list_recreations(&roots)?;
         for (id, deleted) in versions.recreations.clone() {
@@ -501,10 +501,7 @@ impl<'a> PathVersions<'a> {
         heads: &[VersionId],
         output: &Path,
     ) -> Result<Lineage, MergeError> {
-        let is_large = self.get_max_size(heads) >= MIN_REFERENCE_BYTES;
-        let reference_path = is_large
-            .then(|| store.prepare_reference(self.path))
-            .transpose()?;
+        let reference_path = self.prepare_reference(store, heads)?;
         self.merge_with_reference(
             store,
             heads,
@@ -512,6 +509,35 @@ impl<'a> PathVersions<'a> {
             output,
             reference_path.as_deref(),
         )
+    }
+
+    /// Returns the lineage of the version `id` with the view of `members`, which is at `view_path`, as its only parent.
+    pub fn compare_with_view(
+        &self,
+        store: &ViewStore,
+        (members, view_path): (&[VersionId], &Path),
+        id: VersionId,
+    ) -> Result<Lineage, MergeError> {
+        let (reference_path, content) = (
+            self.prepare_reference(store, members)?,
+            self.files[&id].1.content.to_ref(),
+        );
+        let contents = Contents {
+            reference_path: reference_path.as_deref(),
+            ..Contents::new(self, store)
+        };
+        (self.detect_format(members)).compare_edit(view_path, &contents, id, content.get_digest())
+    }
+
+    fn prepare_reference(
+        &self,
+        store: &ViewStore,
+        ids: &[VersionId],
+    ) -> io::Result<Option<PathBuf>> {
+        let is_large = self.get_max_size(ids) >= MIN_REFERENCE_BYTES;
+        is_large
+            .then(|| store.prepare_reference(self.path))
+            .transpose()
     }
 
     fn get_max_size(&self, ids: &[VersionId]) -> u64 {
@@ -617,7 +643,6 @@ impl<'a> PathVersions<'a> {
     /// Creates the file `path` with the content of the version `id`.
     pub fn write_file(&self, id: &VersionId, path: &Path) -> io::Result<()> {
         let mut output = BufWriter::with_capacity(1 << 18, BoundedWriter(File::create(path)?));
-        let _guard = self.read_lock.lock();
         self.write_version(id, &mut output)?;
         output.flush()
     }
@@ -649,7 +674,11 @@ impl<'a> PathVersions<'a> {
             Content::Inline(bytes) => output.write_all(bytes),
             Content::Blocks(content) => {
                 let blocks = self.repository.get_blocks().map_err(io::Error::other)?;
-                read_blocks(&blocks, content, file.size, output).map_err(io::Error::other)
+                (self
+                    .reader
+                    .lock()
+                    .read_version(&blocks, content, file.size, output))
+                .map_err(io::Error::other)
             }
         }
     }
@@ -732,7 +761,6 @@ impl VersionStore for Contents<'_> {
                 .get(version)
                 .map_or(0, |(_, file)| file.size),
         )?;
-        let _guard = self.versions.read_lock.lock();
         self.versions.write_version(version, &mut output)
     }
 
@@ -766,6 +794,6 @@ impl VersionStore for Contents<'_> {
 
     fn cache_lineage(&self, key: u128, lineage: &Lineage) {
         // Without it, the next merge compares the versions again.
-        let _ = self.store.write_cached(&format!("{key:x}"), lineage);
+        let _ = self.store.write_value(&format!("{key:x}"), lineage);
     }
 }

@@ -117,6 +117,7 @@ impl ViewStore {
             if !cached.has_current_rules {
                 let (former, path) = self.load_view(versions, members)?;
                 let token = compute_former_token(&base);
+                self.end_revision().map_err(io::Error::other)?;
                 // An edit of the working file that holds it is still compared with it.
                 PagedFile::open(&path)?.save(&self.directory.get_content_path(&token))?;
                 self.write_cached(&token.to_string(), &former)
@@ -168,6 +169,7 @@ impl ViewStore {
             if !view.has_current_rules {
                 match versions.merge_as_released(self, members, &output) {
                     Ok(()) if hash_file(&output)? == view.digest => {
+                        self.end_revision().map_err(io::Error::other)?;
                         rename_content(&output, &path)?;
                         return Ok((view, path));
                     }
@@ -206,6 +208,7 @@ impl ViewStore {
             lineage,
             has_current_rules: true,
         };
+        self.end_revision().map_err(io::Error::other)?;
         rename_content(output, &path)?;
         self.write_cached(&token.to_string(), &view)
             .map_err(io::Error::other)?;
@@ -490,20 +493,13 @@ impl FileManager<'_> {
         if held_digest.is_some_and(|digest| *digest != view.digest) {
             return Ok(None);
         }
-        let (id, path) = (
-            VersionId {
-                depth: u64::MAX,
-                id_prefix: [0; 16],
-            },
-            store.temporary_directory.join("edited"),
-        );
-        versions
-            .files
-            .insert(id, (OperationId([0; 32]), file.clone()));
-        store.check_space(file.size)?;
-        versions.write_file(&id, &path)?;
-        let format = versions.detect_format(members);
-        let mut lineage = (view.lineage).append_edit(&format.compare(&view_path, &path)?);
+        let id = VersionId {
+            depth: u64::MAX,
+            id_prefix: [0; 16],
+        };
+        (versions.files).insert(id, (OperationId([0; 32]), file.clone()));
+        let edit = versions.compare_with_view(&store, (members, &view_path), id)?;
+        let mut lineage = view.lineage.append_edit(&edit);
         lineage.set_view_digest(view.digest);
         Ok(Some(lineage))
     }

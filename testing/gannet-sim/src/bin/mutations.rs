@@ -175,6 +175,11 @@ const MUTATIONS: &[Mutation] = &[
         ],
     ),
     run_scenarios(
+        "scenarios: recover no commit that equals a conflict copy",
+        "gannet-workdir/src/commit_recovery.rs",
+        ["|_| true", "|_| false"],
+    ),
+    run_scenarios(
         "scenarios: suspend one part of a set",
         "gannet-workdir/src/durability.rs",
         ["failures.extend(Vec::from_iter(parts));", "drop(parts);"],

@@ -1,5 +1,5 @@
 # Bug: private9-2
-# Variants: --utf16-database --utf16-tar --control-character --skippable-frame --large-xml
+# Variants: --utf16-database --utf16-tar --control-character --skippable-frame --large-xml --large-database --zipped-database
 """OR-9: a link is committed in a format that docs/files.md lists as searched. By default it crosses a page boundary of a SQLite file.
 
 --control stores the link in a short row of a UTF-8 database.
@@ -14,12 +14,12 @@ import zipfile
 from membership import *
 
 
-def encode_database(text, encoding="UTF-8"):
+def encode_database(text, encoding="UTF-8", padding_bytes=0):
     path = root / "input.sqlite"
     path.unlink(missing_ok=True)
     with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as database:
         database.executescript(f"PRAGMA page_size = 4096; PRAGMA encoding = '{encoding}'; CREATE TABLE notes (content)")
-        database.execute("INSERT INTO notes VALUES (?)", (text,))
+        database.executemany("INSERT INTO notes VALUES (?)", [("z" * padding_bytes,), (text,)][padding_bytes == 0 :])
     return path.read_bytes()
 
 
@@ -49,8 +49,15 @@ def encode_file(link):
             paragraphs = "<p><t>text text</t></p>" * 800_000
             archive.writestr("word/document.xml", f"<d>{paragraphs}<p><t>{link[:5]}</t><t>{link[5:]}</t></p></d>")
         return buffer.getvalue()
-    databases = (encode_database(f"{'x' * offset} {link} {'y' * (9000 - offset)}") for offset in range(4000, 9000, 50))
-    return next(content for content in databases if link[:70].encode() not in content)
+    padding_bytes = 3 << 20 if "--large-database" in sys.argv else 0
+    texts = (f"{'x' * offset} {link} {'y' * (9000 - offset)}" for offset in range(0 if padding_bytes else 4000, 9000, 50))
+    databases = (encode_database(text, padding_bytes=padding_bytes) for text in texts)
+    database = next(content for content in databases if link[:70].encode() not in content)
+    if "--zipped-database" not in sys.argv:
+        return database
+    with zipfile.ZipFile(buffer, "w", zipfile.ZIP_DEFLATED) as archive:
+        archive.writestr("notes.sqlite", database)
+    return buffer.getvalue()
 
 
 root = set_up()

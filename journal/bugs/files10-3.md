@@ -1,4 +1,4 @@
-# files10-3: `restore PATH` omits your deleted version if a third device also changed the path (open)
+# files10-3: `restore PATH` omits your deleted version if a third device also changed the path
 
 **Found by** the independent tester of the changes 5cd08cd5 to c030d827.
 
@@ -6,6 +6,6 @@
 
 **Cause** `is_own_deletion_concurrent_with_edit` requires the highest deletion to be this device's, and examines only the lowest edit that does not precede it. Both depend on unrelated commits' depths.
 
-**Fix** Not attempted. The fix of [saves9-2](saves9-2.md), which caused this, stays, because that bug was worse: `restore` revived an earlier file, even a purged one. Here `restore --at` still returns the version.
+**Fix** Causality decides instead of depth: the device's last change is a deletion, some edit is concurrent with it, and no other deletion follows it. The last condition keeps [saves9-2](saves9-2.md) fixed.
 
 **Test** `crates/gannet-cli/tests/regressions/restore/restore_omits_own_version_after_second_deletion.py`

@@ -166,13 +166,13 @@ fn insertion_and_append_store_few_new_bytes_across_an_epoch() {
 fn version_reader_takes_earlier_versions_from_the_newest_chain() {
     let (blocks, mut bytes) = (MemoryBlocks::default(), vec![0; 600_000]);
     blake3::Hasher::new().finalize_xof().fill(&mut bytes);
-    let mut versions = vec![(write(&blocks, &SECRET, &bytes), bytes.clone())];
+    let mut versions = vec![(write(&blocks, &NEW_SECRET, &bytes), bytes.clone())];
     for index in 1..8 {
         let (content, size) = (&versions[index - 1].0, bytes.len() as u64);
         let previous = PreviousVersion::load(&blocks, content, size).unwrap();
         bytes.splice(index * 70_000..index * 70_000, [index as u8; 40]);
         versions.push((
-            write_next(&blocks, &SECRET, &bytes, &previous),
+            write_next(&blocks, &NEW_SECRET, &bytes, &previous),
             bytes.clone(),
         ));
     }

@@ -184,51 +184,60 @@ fn is_in_ancestry(
 }
 
 impl FileManager<'_> {
-    /// Returns whether `deletion` is this device's last change of `path`, is no purge, and is concurrent with an edit of `path`.
-    pub(super) fn is_own_deletion_concurrent_with_edit(
-        &self,
-        path: &TreePath,
-        deletion: &VersionRef,
-    ) -> Result<bool> {
+    /// Returns whether this device's last change of `path` is a deletion and no purge, which is concurrent with an edit
+    /// of `path` and precedes no other deletion of it.
+    pub(super) fn is_own_deletion_concurrent_with_edit(&self, path: &TreePath) -> Result<bool> {
         let own_key = self.repository.get_device().get_secret()?.get_peer_key();
         let options = LogOptions {
             path: Some(path.clone()),
             limit: None,
         };
-        let (mut own_changes, mut edits) = (BTreeMap::new(), BTreeMap::new());
+        let (mut own_changes, mut other_changes) = (BTreeMap::new(), BTreeMap::new());
         (self.repository).for_each_log_entry(&options, |operation| {
-            if let LogEvent::Changed(payload) = &operation.event {
+            if let LogEvent::Changed(payload) = &operation.event
+                && let Some(change) = payload.changes.iter().find(|change| change.path == *path)
+            {
                 let version = VersionRef::new(operation.depth, &operation.locator.id);
-                let is_edit = |change: &Change| change.path == *path && change.file.is_some();
                 if operation.author.signing == own_key {
-                    let is_purge = payload.message == Self::PURGE_MESSAGE;
-                    own_changes.insert(version, (operation.locator, is_purge));
-                } else if !operation.is_revoked && payload.changes.iter().any(is_edit) {
-                    edits.insert(version, operation.locator);
+                    let is_deletion =
+                        change.file.is_none() && payload.message != Self::PURGE_MESSAGE;
+                    own_changes.insert(version, (operation.locator, is_deletion));
+                } else if !operation.is_revoked {
+                    other_changes.insert(version, (operation.locator, change.file.is_some()));
                 }
             }
             Ok(())
         })?;
-        let Some((_, (deletion_locator, false))) =
-            (own_changes.pop_last()).filter(|(version, _)| version == deletion)
-        else {
+        let Some((_, (deletion, true))) = own_changes.pop_last() else {
             return Ok(false);
         };
         let (history, state) = (self.repository.get_history()?, self.repository.get_state()?);
-        let deletion_ancestry = Ancestry::find(history, &state, &deletion_locator)?;
-        // Only the lowest edit that does not precede the deletion is examined, which bounds the cost.
-        for edit in edits.values() {
-            if !is_in_ancestry(history, &state, edit, &deletion_ancestry)? {
-                let ancestry = Ancestry::find(history, &state, edit)?;
-                return Ok(!is_in_ancestry(
+        let deletion_ancestry = Ancestry::find(history, &state, &deletion)?;
+        // Once a change follows the deletion, so does the rest of its log.
+        let (mut following_logs, mut has_concurrent_edit) = (HashSet::new(), false);
+        for (locator, is_edit) in other_changes.into_values() {
+            if is_edit && has_concurrent_edit
+                || is_in_ancestry(history, &state, &locator, &deletion_ancestry)?
+            {
+                continue;
+            }
+            if following_logs.contains(&locator.log)
+                || is_in_ancestry(
                     history,
                     &state,
-                    &deletion_locator,
-                    &ancestry,
-                )?);
+                    &deletion,
+                    &Ancestry::find(history, &state, &locator)?,
+                )?
+            {
+                if !is_edit {
+                    return Ok(false);
+                }
+                following_logs.insert(locator.log);
+            } else {
+                has_concurrent_edit |= is_edit;
             }
         }
-        Ok(false)
+        Ok(has_concurrent_edit)
     }
 
     /// Returns what the paths of `last_deletions`, each given with its highest deletion, contained last.

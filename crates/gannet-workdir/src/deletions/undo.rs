@@ -248,9 +248,9 @@ impl FileManager<'_> {
             }
         }
         drop(tree);
-        if let Some(deletion) = last_deletions.get(named_path)
+        if last_deletions.contains_key(named_path)
             && state.get_record(named_path)?.is_some()
-            && !self.is_own_deletion_concurrent_with_edit(named_path, deletion)?
+            && !self.is_own_deletion_concurrent_with_edit(named_path)?
         {
             return Ok(HashMap::new());
         }

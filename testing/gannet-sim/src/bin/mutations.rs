@@ -13,9 +13,9 @@ use clap::Parser;
 /// Checks that each deliberate fault in the production code is caught.
 #[derive(Parser)]
 struct Arguments {
-    /// Runs only the faults whose name contains this text.
+    /// Runs only the faults whose name contains one of these texts.
     #[arg(default_value = "")]
-    filter: String,
+    filters: Vec<String>,
 }
 
 struct Mutation {
@@ -109,19 +109,17 @@ const fn simulate_directories(
     }
 }
 
-/// A fault in a working directory that the seeds reach too rarely.
-const fn run_scenarios(
-    name: &'static str,
-    path: &'static str,
-    [original, replacement]: [&'static str; 2],
-) -> Mutation {
-    Mutation {
-        checker: (
-            "test -q -p gannet-sim --test scenarios",
-            "test result: FAILED",
-        ),
-        ..simulate(name, path, original, replacement)
-    }
+/// A fault in a working directory that the seeds reach too rarely, and that the scenarios of the bug `$bug` must catch.
+macro_rules! run_scenarios {
+    ($bug:literal, $name:literal, $path:literal, [$original:literal, $replacement:literal $(,)?] $(,)?) => {
+        Mutation {
+            checker: (
+                concat!("test -q -p gannet-sim --test scenarios ", $bug),
+                "test result: FAILED",
+            ),
+            ..simulate($name, $path, $original, $replacement)
+        }
+    };
 }
 
 const NAMING: &str = "gannet-workdir-rules/src/naming.rs";
@@ -137,7 +135,8 @@ const LAST_COPY_LOST: &str = "no device can supply";
 const FALSELY_HELD: &str = "a new member cannot fetch";
 
 const MUTATIONS: &[Mutation] = &[
-    run_scenarios(
+    run_scenarios!(
+        "sim13-1",
         "scenarios: settle a conflict copy before the cursor",
         "gannet-workdir/src/state.rs",
         [
@@ -145,12 +144,14 @@ const MUTATIONS: &[Mutation] = &[
             ".filter(|_| has_cursor && false)",
         ],
     ),
-    run_scenarios(
+    run_scenarios!(
+        "sim14-2",
         "scenarios: settle a removed conflict copy before the cursor",
         "gannet-workdir/src/state.rs",
         ["map_or(path.contains(CONFLICT_MARKER),", "map_or(false,"],
     ),
-    run_scenarios(
+    run_scenarios!(
+        "sim14-1",
         "scenarios: drop a record before its deletion is durable",
         "gannet-workdir/src/commit/missing_files.rs",
         [
@@ -158,7 +159,8 @@ const MUTATIONS: &[Mutation] = &[
             "false => SyncFailures::new()",
         ],
     ),
-    run_scenarios(
+    run_scenarios!(
+        "sim14-3",
         "scenarios: remove a file that was moved over an equal one",
         "gannet-workdir/src/destination.rs",
         [
@@ -166,7 +168,8 @@ const MUTATIONS: &[Mutation] = &[
             "files.is_empty()",
         ],
     ),
-    run_scenarios(
+    run_scenarios!(
+        "sim14-4",
         "scenarios: commit half of a set's deletion",
         "gannet-workdir/src/file_sets/commit.rs",
         [
@@ -174,22 +177,26 @@ const MUTATIONS: &[Mutation] = &[
             "reasons.is_empty() && path.is_empty()",
         ],
     ),
-    run_scenarios(
+    run_scenarios!(
+        "sim14-5",
         "scenarios: recover no commit that equals a conflict copy",
         "gannet-workdir/src/commit_recovery.rs",
         ["|_| true", "|_| false"],
     ),
-    run_scenarios(
+    run_scenarios!(
+        "sim13-2",
         "scenarios: suspend one part of a set",
         "gannet-workdir/src/durability.rs",
         ["failures.extend(Vec::from_iter(parts));", "drop(parts);"],
     ),
-    run_scenarios(
+    run_scenarios!(
+        "sim13-3",
         "scenarios: commit a part against its old base",
         "gannet-workdir/src/file_sets/commit.rs",
         ["=> record.base.versions = vec![newest],", "=> {}"],
     ),
-    run_scenarios(
+    run_scenarios!(
+        "sim13-6",
         "scenarios: commit the parts of a mixed set against two bases",
         "gannet-workdir/src/file_sets/commit.rs",
         [
@@ -197,7 +204,8 @@ const MUTATIONS: &[Mutation] = &[
             "if false =>",
         ],
     ),
-    run_scenarios(
+    run_scenarios!(
+        "files-25",
         "scenarios: leave a main part in place while the others change",
         "gannet-workdir/src/install/groups.rs",
         ["&& is_main_part(&step.path)", "&& false"],
@@ -274,7 +282,8 @@ const MUTATIONS: &[Mutation] = &[
         ],
         VIOLATION,
     ),
-    run_scenarios(
+    run_scenarios!(
+        "sim-race",
         "scenarios: discard a displaced file without checking it",
         "gannet-workdir/src/install.rs",
         [
@@ -621,7 +630,7 @@ const MUTATIONS: &[Mutation] = &[
 ];
 
 fn main() -> std::io::Result<ExitCode> {
-    let filter = Arguments::parse().filter;
+    let filters = Arguments::parse().filters;
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let copy = root.join("target/mutations");
     fs::create_dir_all(&copy)?;
@@ -642,7 +651,7 @@ fn main() -> std::io::Result<ExitCode> {
     let mutations = Vec::from_iter(
         MUTATIONS
             .iter()
-            .filter(|mutation| mutation.name.contains(&filter)),
+            .filter(|mutation| filters.iter().any(|filter| mutation.name.contains(filter))),
     );
     let run_checker = |arguments: &str| {
         let mut command = Command::new("cargo");

@@ -116,6 +116,33 @@ fn report_precedes_300_smaller_photographs_and_ends_the_work() {
 }
 
 #[test]
+fn marked_file_whose_blocks_are_all_requested_overtakes_earlier_requests() {
+    for is_upload in [true, false] {
+        let (mut world, device, relay) = create_world(8);
+        let [holder, receiver] = match is_upload {
+            true => [device, relay],
+            false => [relay, device],
+        };
+        let photographs =
+            [1, 1, 1, 1, 2].map(|count| add_file(&mut world, [holder, device], count, Media));
+        world.connect(device, relay, SHAPE);
+        world.run_for(4 * SECOND);
+        let count_complete = |world: &World| {
+            let files = photographs.iter();
+            files
+                .filter(|file| world.is_complete(receiver, file))
+                .count()
+        };
+        let initial_count = count_complete(&world);
+        world.set_class(device, &photographs[4], Some(First));
+        world.replace_want(device, &photographs[4], First, None);
+        world.wait_for_file(receiver, &photographs[4]);
+        // The photograph that was arriving may end before the `Cancel` takes effect.
+        assert!(count_complete(&world) <= initial_count + 2, "{is_upload}");
+    }
+}
+
+#[test]
 fn hold_stops_an_upload_that_is_under_way_and_its_end_resumes_it() {
     let (mut world, device, relay) = create_world(3);
     let video = add_file(&mut world, [device; 2], 30, Media);

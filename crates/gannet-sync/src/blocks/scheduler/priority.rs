@@ -155,6 +155,7 @@ impl Scheduler {
         let is_kept = class == TransferClass::Superseded && root.has_started;
         if !is_kept && root.class.replace(class) != Some(class) {
             self.wake_root(index);
+            self.promote_flights(index);
         }
     }
 

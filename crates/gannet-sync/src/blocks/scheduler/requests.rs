@@ -323,6 +323,20 @@ impl Scheduler {
         }
     }
 
+    /// Lets the requests that are out for a root overtake those that its new class precedes.
+    pub(super) fn promote_flights(&mut self, index: RootIndex) {
+        let root = &self.roots[&index];
+        let (class, holders) = (root.get_class(), root.holders.iter());
+        let links = holders.map(|holder| holder.link).filter(|link| {
+            let mut flights = self.sources[link].flights.iter();
+            flights.any(|flight| !flight.is_cancelled && root.missing.contains(&flight.key.1))
+        });
+        for link in Vec::from_iter(links) {
+            self.preempt_flights(link, class);
+            self.woken.insert(link);
+        }
+    }
+
     /// Has `link` end its requests of later classes than `class`, since it answers in order. They stay live
     /// until their `Absent`, so nothing that is in flight is lost.
     fn preempt_flights(&mut self, link: LinkId, class: TransferClass) {

@@ -72,6 +72,9 @@ pub enum Violation {
         node: NodeIndex,
         root: gannet_core::BlockId,
     },
+    /// The daemon's `work_complete` event.
+    #[error("a device reports its work as transferred, but the relay lacks root {root}")]
+    WorkFalselySent { root: gannet_core::BlockId },
     /// A record that a user saved, and that no user deleted having seen it.
     #[error("no current file of node {node} has record {record}")]
     RecordLost { node: NodeIndex, record: u32 },

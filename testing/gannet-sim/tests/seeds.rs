@@ -43,6 +43,11 @@ fn custody_seeds_lose_no_version_and_report_nothing_falsely_as_held() {
         "fault: relay wipe",
         "removed device destroyed",
         "sync: dishonest relay",
+        "check: the relay has the reported work",
+        "sync: a preview preceded its file",
+        "sync: at a site",
+        "sync: ended with a hold",
+        "sync: with release 0.4.0",
     ] {
         assert!(
             counters.iter().any(|(name, _)| name == expected),
@@ -71,6 +76,11 @@ fn theft_seeds_lose_no_version() {
         "replacement: other writer's version",
         "replacement: own version",
         "sync: removal withheld",
+        "check: a new member fetched held files",
+        "sync: a preview preceded its file",
+        "sync: at a site",
+        "sync: ended with a hold",
+        "sync: with release 0.4.0",
     ] {
         assert!(
             counters.iter().any(|(name, _)| name == expected),

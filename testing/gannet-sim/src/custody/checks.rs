@@ -7,7 +7,7 @@ use rand::RngExt;
 use super::{
     World,
     content::Catalog,
-    transfer::{Party, transfer_blocks},
+    transfer::{Conditions, Party, transfer_blocks},
 };
 use crate::{Rng, Violation};
 
@@ -36,17 +36,8 @@ impl World {
             if self.relay.has_lied || device.relay_loss_count != Some(self.relay.loss_count) {
                 continue;
             }
-            let is_claimed = |root: &BlockId| {
-                !self.relay.served_roots.contains(root)
-                    && (device.own_roots.contains(root) || device.has_copy(&self.catalog, *root))
-                    && !device.reports_unheld(&self.catalog, *root)
-            };
-            let roots: Vec<_> = device
-                .entries
-                .iter()
-                .filter_map(|entry| entry.content.get_root())
-                .filter(is_claimed)
-                .collect();
+            let mut roots = device.list_claimed_roots(&self.catalog);
+            roots.retain(|root| !self.relay.served_roots.contains(root));
             if roots.is_empty() {
                 continue;
             }
@@ -76,12 +67,12 @@ pub(super) fn find_unserved_root(
         .for_each(|root| storage.add_want(catalog.repository, *root, 1));
     let member = Party {
         key: PeerKey([2; 32]),
-        ..Party::for_relay(&storage, false)
+        ..Party::for_relay(&storage)
     };
     transfer_blocks(
-        [member, Party::for_relay(&relay_storage, false)],
+        vec![member, Party::for_relay(&relay_storage)],
         catalog,
-        false,
+        Conditions::default(),
         rng,
     )?;
     Ok((roots.iter().copied()).find(|root| !catalog.has_blocks(&storage, *root, false)))

@@ -89,6 +89,20 @@ impl Catalog {
         link.id
     }
 
+    /// Generates a photograph: a delta with a preview, on a manifest that is no version.
+    pub fn generate_photograph(&mut self, rng: &mut Rng) -> BlockId {
+        let manifest = self.generate_content(None, false, rng);
+        let mut tree = (self.contents.remove(&manifest)).expect("it was just generated");
+        let (mut header, children) = (Vec::new(), [tree.link, self.add_block(vec![0], &[], rng)]);
+        tree.level = write_delta_header(&mut header, tree.level, &children);
+        tree.link = self.add_block(header, &children, rng);
+        let root = tree.link.id;
+        tree.digest = root.0;
+        tree.blocks.extend([children[1].id, root]);
+        self.contents.insert(root, tree);
+        root
+    }
+
     /// Generates another root with the content of `source`.
     pub fn generate_copy(&mut self, source: BlockId, rng: &mut Rng) -> BlockId {
         let ContentTree {

@@ -1,6 +1,7 @@
 //! A seeded simulation of custody. It runs the production custody rule, block engine, authoring and
 //! tree, on devices that edit, evict, compact, are removed and exchange bundles, with a relay that is
 //! wiped, rolled back, damaged or dishonest. Conflict copies have their production names.
+//! Transfers have classes, holds and previews, and some run at a site or with a model of release 0.4.0.
 
 mod checks;
 mod content;
@@ -19,7 +20,7 @@ pub use self::theft::run_theft_seed;
 use self::{
     content::Catalog,
     device::Device,
-    transfer::{Party, transfer_blocks},
+    transfer::{Conditions, Party, transfer_blocks},
 };
 use crate::{
     Counters, Rng, Violation,
@@ -52,6 +53,7 @@ struct Relay {
     /// The number of wipes, rollbacks and damaged blocks.
     loss_count: u64,
     has_lied: bool,
+    is_old_release: bool,
     /// The roots that a new member has fetched since the last loss.
     served_roots: BTreeSet<BlockId>,
 }
@@ -87,6 +89,7 @@ impl World {
         Ok(Self {
             relay: Relay {
                 storage: MemoryStorage::new(rng.random()),
+                is_old_release: rng.random_ratio(1, 5),
                 ..Relay::default()
             },
             catalog: Catalog::new(repository),
@@ -105,7 +108,8 @@ impl World {
         let [relay, device] = [(); 2].map(|()| self.rng.random_bool(self.trust_probability));
         match self.rng.random_range(0..100) {
             0..22 => self.devices[index].edit_random_file(&mut self.catalog),
-            22..54 => self.sync_with_relay(index),
+            22..46 => self.sync_with_relay(index, None),
+            46..54 => self.sync_with_relay(index, Some(other)),
             54..64 => self.sync_directly(index, other),
             64..68 => self.carry_bundle(index, other),
             68..76 => self.devices[index].evict_random_file(&self.catalog, Trust { relay, device }),
@@ -119,24 +123,51 @@ impl World {
         }
     }
 
-    fn sync_with_relay(&mut self, index: usize) -> Result<(), Violation> {
-        let (device, relay) = (&mut self.devices[index], &mut self.relay);
-        relay.segments.merge(&device.replica.segments);
-        device.receive_segments(&relay.segments)?;
+    /// Syncs device `index` with the relay, and at the same time with its neighbor at a site, if it has one.
+    fn sync_with_relay(
+        &mut self,
+        index: usize,
+        neighbor_index: Option<usize>,
+    ) -> Result<(), Violation> {
+        if let Some(other) = neighbor_index {
+            let [device, neighbor] =
+                (self.devices.get_disjoint_mut([index, other])).expect("the indexes differ");
+            device.exchange_segments(neighbor)?;
+        }
+        let relay = &mut self.relay;
+        relay.segments.merge(&self.devices[index].replica.segments);
+        self.devices[index].receive_segments(&relay.segments)?;
         let is_lying = self.can_lie && self.rng.random_bool(0.4);
         relay.has_lied |= is_lying;
-        let responder = Party::for_relay(&relay.storage, is_lying);
-        let initiator = device.prepare_transfer(&self.catalog);
-        let is_cut = self.rng.random_bool(0.2);
-        if transfer_blocks([initiator, responder], &self.catalog, is_cut, &mut self.rng)? {
+        let mut parties = vec![
+            self.devices[index].prepare_transfer(&self.catalog),
+            Party {
+                is_lying,
+                is_old_release: relay.is_old_release,
+                ..Party::for_relay(&relay.storage)
+            },
+        ];
+        parties.extend(
+            neighbor_index.map(|other| self.devices[other].prepare_transfer(&self.catalog)),
+        );
+        let conditions = Conditions {
+            is_cut: self.rng.random_bool(0.2),
+            keeps_holds: self.rng.random(),
+            checks_work: !relay.has_lied,
+        };
+        let report = transfer_blocks(parties, &self.catalog, conditions, &mut self.rng)?;
+        let device = &mut self.devices[index];
+        if report.is_settled {
             device.relay_loss_count = Some(relay.loss_count);
         }
+        device.cases.extend(report.cases);
         device.cases.push(if is_lying {
             "sync: dishonest relay"
         } else {
             "sync: relay"
         });
-        device.check_out(&self.catalog)
+        ([index].into_iter().chain(neighbor_index))
+            .try_for_each(|index| self.devices[index].check_out(&self.catalog))
     }
 
     fn sync_directly(&mut self, index: usize, other: usize) -> Result<(), Violation> {

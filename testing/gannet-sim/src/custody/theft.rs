@@ -14,7 +14,7 @@ use rand::{RngExt, SeedableRng};
 use super::{
     content::Catalog,
     device::Device,
-    transfer::{Party, transfer_blocks},
+    transfer::{Conditions, Party, transfer_blocks},
 };
 use crate::{
     Counters, Rng, Violation,
@@ -63,6 +63,7 @@ struct Relay {
     expired_roots: BTreeSet<BlockId>,
     /// Whether it drops the operations of each device that knows of the removal.
     is_withholding: bool,
+    is_old_release: bool,
 }
 
 /// Runs the theft simulation of `seed`, and returns how often it exercised each case.
@@ -104,6 +105,7 @@ impl World {
                 expired_ids: BTreeSet::new(),
                 expired_roots: BTreeSet::new(),
                 is_withholding: true,
+                is_old_release: rng.random_ratio(1, 5),
             },
             honest_roots: BTreeSet::new(),
             abandoned_roots: BTreeSet::new(),
@@ -134,7 +136,15 @@ impl World {
         match self.rng.random_range(0..120u8) {
             0..20 | 108.. => self.devices[index].edit_random_file(&mut self.catalog),
             20..26 => self.devices[index].restore_random_version(&self.catalog),
-            26..60 => self.sync_with_relay(index, is_cut),
+            26..60 => {
+                let has_neighbor = index.max(other) != STOLEN && self.rng.random_ratio(1, 4);
+                let conditions = Conditions {
+                    is_cut,
+                    keeps_holds: self.rng.random(),
+                    checks_work: false,
+                };
+                self.sync_with_relay(index, has_neighbor.then_some(other), conditions)
+            }
             60..65 => self.sync_directly(index, other, is_cut),
             65..70 => self.devices[index].evict_random_file(&self.catalog, trust),
             70..76 => self.devices[index].compact(&self.catalog, trust),
@@ -151,7 +161,7 @@ impl World {
     fn sync_honest_devices(&mut self) -> Result<(), Violation> {
         for index in (0..STOLEN).cycle().take(3 * STOLEN) {
             self.devices[index].select_everything();
-            self.sync_with_relay(index, false)?;
+            self.sync_with_relay(index, None, Conditions::default())?;
             self.finish_step()?;
         }
         Ok(())
@@ -164,7 +174,7 @@ impl World {
             return Ok(());
         }
         self.record("sync: the owner's last copies", OWNER);
-        self.sync_with_relay(OWNER, false)?;
+        self.sync_with_relay(OWNER, None, Conditions::default())?;
         self.finish_step()
     }
 
@@ -177,7 +187,18 @@ impl World {
         self.check_last_copies()
     }
 
-    fn sync_with_relay(&mut self, index: usize, is_cut: bool) -> Result<(), Violation> {
+    fn sync_with_relay(
+        &mut self,
+        index: usize,
+        neighbor_index: Option<usize>,
+        conditions: Conditions,
+    ) -> Result<(), Violation> {
+        if let Some(other) = neighbor_index {
+            let [device, neighbor] =
+                (self.devices.get_disjoint_mut([index, other])).expect("the indexes differ");
+            device.exchange_segments(neighbor)?;
+            self.apply_device_releases(other)?;
+        }
         if self.relay.is_withholding && self.knows_removal(index) {
             self.record("sync: removal withheld", index);
         } else {
@@ -197,11 +218,21 @@ impl World {
         self.apply_relay_releases()?;
         self.devices[index].receive_segments(&self.relay.segments)?;
         self.apply_device_releases(index)?;
-        let parties = [
+        let mut parties = vec![
             self.devices[index].prepare_transfer(&self.catalog),
-            Party::for_relay(&self.relay.storage, false),
+            Party {
+                is_old_release: self.relay.is_old_release,
+                ..Party::for_relay(&self.relay.storage)
+            },
         ];
-        transfer_blocks(parties, &self.catalog, is_cut, &mut self.rng)?;
+        parties.extend(
+            neighbor_index.map(|other| self.devices[other].prepare_transfer(&self.catalog)),
+        );
+        let report = transfer_blocks(parties, &self.catalog, conditions, &mut self.rng)?;
+        self.devices[index].cases.extend(report.cases);
+        if report.is_settled && index != STOLEN {
+            self.check_held_claims(index)?;
+        }
         self.record("sync: relay", index);
         self.devices[index].check_out(&self.catalog)?;
         self.apply_device_releases(index)

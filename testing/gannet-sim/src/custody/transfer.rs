@@ -1,4 +1,4 @@
-//! One connection between two block engines, in a random interleaving of jobs and messages.
+//! The connections of one device's block engine to a relay, a peer or both, in a random interleaving of jobs and messages.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -8,11 +8,11 @@ use std::{
 use bytes::Bytes;
 use gannet_core::{
     BlockId, PeerKey, RepositoryId, TransferClass, forward_block_storage,
-    transfer::{BlockStorage, BlockStorageError, Quota, Root, measure_stored_tree},
+    transfer::{BlockStorage, BlockStorageError, Quota, Root, RootState, measure_stored_tree},
 };
 use gannet_memory::MemoryStorage;
 use gannet_sync::blocks::{
-    Engine, JobContext, LinkError, LinkId, LinkKind, OfferResult, Outcome, PartyKind,
+    Engine, JobContext, LinkError, LinkId, LinkKind, OfferResult, Outcome, PartyKind, UplinkEvent,
     message::{Holding, Message},
 };
 use rand::RngExt;
@@ -20,9 +20,9 @@ use rand::RngExt;
 use super::{RELAY_KEY, content::Catalog};
 use crate::{Rng, Violation};
 
-const MAX_EVENT_COUNT: usize = 20_000;
+const MAX_EVENT_COUNT: usize = 60_000;
 
-/// One end of a connection.
+/// A replica in a transfer.
 pub(super) struct Party<'a> {
     pub key: PeerKey,
     pub storage: &'a MemoryStorage,
@@ -30,6 +30,25 @@ pub(super) struct Party<'a> {
     pub working_roots: BTreeSet<BlockId>,
     /// Whether it claims to hold every root and stores none.
     pub is_lying: bool,
+    /// Whether it has no classes, holds, watches and previews, as release 0.4.0.
+    pub is_old_release: bool,
+}
+
+/// How a transfer ends, and what is checked during it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Conditions {
+    /// Whether all processes are killed after a random number of events.
+    pub is_cut: bool,
+    /// Whether holds outlast the transfer.
+    pub keeps_holds: bool,
+    /// Whether the relay has never lied, so that it must have the work that the initiator reports as transferred.
+    pub checks_work: bool,
+}
+
+pub(super) struct TransferReport {
+    pub is_settled: bool,
+    /// The cases that it exercised.
+    pub cases: BTreeSet<&'static str>,
 }
 
 struct PartyStorage<'a>(Party<'a>, &'a Catalog, Marks);
@@ -41,164 +60,310 @@ struct Marks {
     has_holds: bool,
 }
 
-struct End<'a> {
+struct Node<'a> {
     storage: PartyStorage<'a>,
     engine: Engine,
-    link: LinkId,
-    inbox: VecDeque<Message>,
     outcomes: Vec<Outcome>,
 }
 
+/// One end of a connection. The index of the other end differs in the lowest bit.
+struct End {
+    node_index: usize,
+    link: LinkId,
+    inbox: VecDeque<Message>,
+}
+
+struct Transfer<'a> {
+    nodes: Vec<Node<'a>>,
+    ends: Vec<End>,
+    catalog: &'a Catalog,
+    /// The roots for which the initiator waits for its site's uplink.
+    needed_roots: Vec<BlockId>,
+    cases: BTreeSet<&'static str>,
+}
+
 impl<'a> Party<'a> {
-    pub fn for_relay(storage: &'a MemoryStorage, is_lying: bool) -> Self {
+    pub fn for_relay(storage: &'a MemoryStorage) -> Self {
         Self {
             key: RELAY_KEY,
             storage,
             working_roots: BTreeSet::new(),
-            is_lying,
+            is_lying: false,
+            is_old_release: false,
         }
     }
 }
 
-/// Connects the first of `parties` to the second, and returns whether both settled. With `is_cut`,
-/// both processes are killed after a random number of events.
+/// Connects the first of `parties` to the second. A third is its neighbor at a site, whose uplink leads to the second.
 pub(super) fn transfer_blocks(
-    parties: [Party; 2],
+    parties: Vec<Party>,
     catalog: &Catalog,
-    is_cut: bool,
+    conditions: Conditions,
     rng: &mut Rng,
-) -> Result<bool, Violation> {
-    let kind = if parties[1].key == RELAY_KEY {
-        LinkKind::Relay
-    } else {
-        LinkKind::Device
-    };
-    let mut peers = [
-        (parties[1].key, kind),
-        (parties[0].key, LinkKind::Inbound { has_token: false }),
-    ]
-    .into_iter();
-    let mut ends = parties.map(|party| {
-        let mode = if party.key == RELAY_KEY {
-            PartyKind::Relay
-        } else {
-            PartyKind::Device
+) -> Result<TransferReport, Violation> {
+    let mut transfer = Transfer::new(parties, catalog, rng);
+    Ok(TransferReport {
+        is_settled: transfer.run_events(conditions, rng)?,
+        cases: transfer.cases,
+    })
+}
+
+impl<'a> Transfer<'a> {
+    fn new(parties: Vec<Party<'a>>, catalog: &'a Catalog, rng: &mut Rng) -> Self {
+        let nodes = (parties.into_iter()).map(|party| Node::new(party, catalog, rng));
+        let mut transfer = Self {
+            nodes: nodes.collect(),
+            ends: Vec::new(),
+            catalog,
+            needed_roots: Vec::new(),
+            cases: BTreeSet::new(),
         };
-        let (mut engine, (peer, kind)) = (
-            Engine::new(mode, rng.random()),
-            peers.next().expect("each end has a peer"),
-        );
-        engine.set_time(Duration::from_secs(1_800_000_000));
-        let link = engine.attach(peer, kind);
-        engine.grant(link, catalog.repository);
-        End {
-            storage: PartyStorage(
-                party,
-                catalog,
-                Marks {
-                    salt: rng.random(),
-                    has_holds: mode == PartyKind::Device && rng.random_ratio(1, 4),
-                },
-            ),
-            engine,
+        for index in 1..transfer.nodes.len() {
+            transfer.attach_end(0, index);
+            transfer.attach_end(index, 0);
+        }
+        if let Some(end) = transfer.ends.get(2) {
+            transfer.cases.insert("sync: at a site");
+            let engine = &mut transfer.nodes[0].engine;
+            engine.share_uplink();
+            engine.mark_neighbor(end.link);
+            engine.enable_short_offers(transfer.ends[0].link);
+        }
+        transfer
+    }
+
+    fn attach_end(&mut self, node_index: usize, peer_index: usize) {
+        let [party, peer] = [node_index, peer_index].map(|index| &self.nodes[index].storage.0);
+        let (key, ignores_classes) = (peer.key, party.is_old_release || peer.is_old_release);
+        let kind = match key {
+            _ if node_index > 0 => LinkKind::Inbound { has_token: false },
+            RELAY_KEY => LinkKind::Relay,
+            _ => LinkKind::Device,
+        };
+        let engine = &mut self.nodes[node_index].engine;
+        let link = engine.attach(key, kind);
+        if ignores_classes {
+            engine.disable_classes(link);
+            self.cases.insert("sync: with release 0.4.0");
+        }
+        engine.grant(link, self.catalog.repository);
+        self.ends.push(End {
+            node_index,
             link,
             inbox: VecDeque::new(),
-            outcomes: Vec::new(),
-        }
-    });
-    let event_count = if is_cut {
-        rng.random_range(0..100)
-    } else {
-        MAX_EVENT_COUNT
-    };
-    for _ in 0..event_count {
-        if ends
-            .iter()
-            .all(|end| end.inbox.is_empty() && end.engine.is_settled(end.link))
-        {
-            // The holds of a connection that is not cut end before it does.
-            match ends.iter_mut().find(|end| end.storage.2.has_holds) {
-                None => return Ok(true),
-                Some(_) if is_cut => return Ok(false),
-                Some(end) => end.change_marks(Marks {
-                    has_holds: false,
-                    ..end.storage.2
-                }),
+        });
+    }
+
+    /// Returns whether all connections settled.
+    fn run_events(&mut self, conditions: Conditions, rng: &mut Rng) -> Result<bool, Violation> {
+        let event_count = match conditions.is_cut {
+            true => rng.random_range(0..50 * self.ends.len()),
+            false => MAX_EVENT_COUNT,
+        };
+        let (catalog, storage) = (self.catalog, self.nodes[0].storage.0.storage);
+        let initial_roots = catalog.iter_roots().filter(|_| conditions.checks_work);
+        let initial_roots =
+            Vec::from_iter(initial_roots.filter(|root| catalog.is_complete(storage, *root)));
+        for _ in 0..event_count {
+            self.check_work(&initial_roots)?;
+            let is_settled = |end: &End| {
+                end.inbox.is_empty() && self.nodes[end.node_index].engine.is_settled(end.link)
+            };
+            if self.ends.iter().all(is_settled) {
+                match (self.nodes.iter_mut()).find(|node| node.storage.2.has_holds) {
+                    None => return Ok(true),
+                    Some(_) if conditions.keeps_holds => {
+                        self.cases.insert("sync: ended with a hold");
+                        return Ok(true);
+                    }
+                    Some(node) => node.change_marks(Marks {
+                        has_holds: false,
+                        ..node.storage.2
+                    }),
+                }
+            }
+            let end_index = rng.random_range(0..self.ends.len());
+            match self.run_event(end_index, conditions, rng) {
+                Err(LinkError::OfferWithdrawn) => {
+                    self.cases.insert("sync: a hold ended it");
+                    return Ok(false);
+                }
+                result => result.map_err(|error| Violation::Error(error.to_string()))?,
             }
         }
-        if ends[0].storage.2.has_holds && rng.random_ratio(1, 50) {
-            ends[0].change_marks(Marks {
+        match conditions.is_cut {
+            true => Ok(false),
+            false => Err(Violation::Error(format!(
+                "a block transfer did not settle in {MAX_EVENT_COUNT} events"
+            ))),
+        }
+    }
+
+    /// Requires that the relay has those of `roots` that are in the classes 0 to 2, if the initiator reports its work as transferred.
+    fn check_work(&mut self, roots: &[BlockId]) -> Result<(), Violation> {
+        let (device, relay) = (&self.nodes[0], &self.nodes[1]);
+        if roots.is_empty() || !device.engine.has_transferred_work(self.ends[0].link) {
+            return Ok(());
+        }
+        for &root in roots {
+            let is_withdrawn = |node: &Node| {
+                let states = (node.storage).get_root_states(&self.catalog.repository, &[root]);
+                matches!(states.as_deref(), Ok([RootState::Withdrawn { .. }]))
+            };
+            if (device.storage.classify_root(&root)).is_some_and(TransferClass::is_work)
+                && !self
+                    .catalog
+                    .has_blocks(relay.storage.0.storage, root, false)
+                && !is_withdrawn(relay)
+            {
+                return Err(Violation::WorkFalselySent { root });
+            }
+        }
+        self.cases.insert("check: the relay has the reported work");
+        Ok(())
+    }
+
+    /// Changes marks, grants the uplink, runs a job, reports one, or receives or sends a message at one end.
+    fn run_event(
+        &mut self,
+        end_index: usize,
+        conditions: Conditions,
+        rng: &mut Rng,
+    ) -> Result<(), LinkError> {
+        let End {
+            node_index, link, ..
+        } = self.ends[end_index];
+        let peer = &self.nodes[self.ends[end_index ^ 1].node_index].storage.0;
+        let is_peer_old = peer.is_old_release;
+        let node = &mut self.nodes[node_index];
+        let ignores_classes = is_peer_old || node.storage.0.is_old_release;
+        // A new hold ends a connection to release 0.4.0, which only a caller that keeps holds expects.
+        if node.storage.2.has_holds && conditions.keeps_holds && rng.random_ratio(1, 50) {
+            node.change_marks(Marks {
                 salt: rng.random(),
                 has_holds: true,
             });
         }
-        ends.rotate_left(rng.random_range(0..2));
-        let message = ends[0]
-            .run_event(rng)
-            .map_err(|error| Violation::Error(error.to_string()))?;
-        ends[1].inbox.extend(message);
+        let message = match rng.random_range(0..4) {
+            0 => {
+                let context = JobContext {
+                    storage: &node.storage,
+                    update_wants: &|_| Ok(()),
+                };
+                (node.outcomes).extend(node.engine.poll_job().map(|job| job.run(context)));
+                None
+            }
+            1 if !node.outcomes.is_empty() => {
+                let index = rng.random_range(0..node.outcomes.len());
+                node.engine.handle_outcome(node.outcomes.swap_remove(index));
+                None
+            }
+            2 => match self.ends[end_index].inbox.pop_front() {
+                Some(message) => node.receive_message(link, message)?,
+                None => None,
+            },
+            _ => node.poll_message(link, rng)?,
+        };
+        if let Some(mut message) = message {
+            match &mut message {
+                Message::Offer { class, .. } if ignores_classes => *class = None,
+                Message::Holdings { absence_cursor, .. } if ignores_classes => {
+                    *absence_cursor = None
+                }
+                Message::Receipt {
+                    offer_result: OfferResult::Previewed,
+                    ..
+                } => _ = self.cases.insert("sync: a preview preceded its file"),
+                _ => {}
+            }
+            self.ends[end_index ^ 1].inbox.push_back(message);
+        }
+        self.grant_uplink(rng);
+        Ok(())
     }
-    match is_cut {
-        true => Ok(false),
-        false => Err(Violation::Error(format!(
-            "a block transfer did not settle in {MAX_EVENT_COUNT} events"
-        ))),
+
+    /// Plays the leader of the initiator's site, which grants the uplink for each root after a random delay.
+    fn grant_uplink(&mut self, rng: &mut Rng) {
+        let engine = &mut self.nodes[0].engine;
+        let events = engine.take_uplink_events().into_iter();
+        let needed = events.filter(|(.., event)| matches!(event, UplinkEvent::Needed { .. }));
+        self.needed_roots.extend(needed.map(|(_, root, _)| root));
+        if let Some(root) = self.needed_roots.pop_if(|_| rng.random_ratio(1, 8)) {
+            engine.grant_uplink(self.catalog.repository, root);
+        }
     }
 }
 
-impl End<'_> {
+impl<'a> Node<'a> {
+    fn new(party: Party<'a>, catalog: &'a Catalog, rng: &mut Rng) -> Self {
+        let mode = match party.key {
+            RELAY_KEY => PartyKind::Relay,
+            _ => PartyKind::Device,
+        };
+        let mut engine = Engine::new(mode, rng.random());
+        engine.set_time(Duration::from_secs(1_800_000_000));
+        let marks = Marks {
+            salt: rng.random(),
+            has_holds: mode == PartyKind::Device && !party.is_old_release && rng.random_ratio(1, 4),
+        };
+        Self {
+            storage: PartyStorage(party, catalog, marks),
+            engine,
+            outcomes: Vec::new(),
+        }
+    }
+
     fn change_marks(&mut self, marks: Marks) {
         self.storage.2 = marks;
         self.engine.refresh(self.storage.1.repository);
     }
 
-    /// Runs a job, reports one, or receives or sends a message. Returns the message for the other end.
-    fn run_event(&mut self, rng: &mut Rng) -> Result<Option<Message>, LinkError> {
-        let is_lying = self.storage.0.is_lying;
-        match rng.random_range(0..4) {
-            0 => {
-                let context = JobContext {
-                    storage: &self.storage,
-                    update_wants: &|_| Ok(()),
-                };
-                self.outcomes
-                    .extend(self.engine.poll_job().map(|job| job.run(context)));
-            }
-            1 if !self.outcomes.is_empty() => {
-                let index = rng.random_range(0..self.outcomes.len());
-                self.engine.handle_outcome(self.outcomes.swap_remove(index));
-            }
-            2 => match self.inbox.pop_front() {
-                Some(Message::Offer {
-                    repository, roots, ..
-                }) if is_lying => {
-                    return Ok(Some(Message::Receipt {
-                        repository,
-                        offer_result: OfferResult::Held,
-                        revision: Some(self.storage.issue_revision()?),
-                        roots: roots.into_iter().map(|(root, _)| root).collect(),
-                    }));
-                }
-                Some(message) => self.engine.handle_message(self.link, message)?,
-                None => {}
-            },
-            _ => {
-                let mut message = self.engine.poll_message(self.link)?;
-                if is_lying
-                    && let Some(Message::Holdings {
-                        revision, holdings, ..
-                    }) = &mut message
-                {
-                    *revision = Some(self.storage.issue_revision()?);
-                    holdings
-                        .iter_mut()
-                        .filter(|_| rng.random())
-                        .for_each(|holding| *holding = Holding::Complete);
-                }
-                return Ok(message);
-            }
+    /// Handles `message`, or returns the false answer of a lying party.
+    fn receive_message(
+        &mut self,
+        link: LinkId,
+        message: Message,
+    ) -> Result<Option<Message>, LinkError> {
+        match message {
+            Message::Offer {
+                repository, roots, ..
+            } if self.storage.0.is_lying => Ok(Some(Message::Receipt {
+                repository,
+                offer_result: OfferResult::Held,
+                revision: Some(self.storage.issue_revision()?),
+                roots: roots.into_iter().map(|(root, _)| root).collect(),
+            })),
+            message => self.engine.handle_message(link, message).map(|()| None),
         }
-        Ok(None)
+    }
+
+    fn poll_message(&mut self, link: LinkId, rng: &mut Rng) -> Result<Option<Message>, LinkError> {
+        let mut message = self.engine.poll_message(link)?;
+        if self.storage.0.is_lying
+            && let Some(Message::Holdings {
+                revision, holdings, ..
+            }) = &mut message
+        {
+            *revision = Some(self.storage.issue_revision()?);
+            holdings
+                .iter_mut()
+                .filter(|_| rng.random())
+                .for_each(|holding| *holding = Holding::Complete);
+        }
+        Ok(message)
+    }
+}
+
+impl PartyStorage<'_> {
+    fn classify_root(&self, id: &BlockId) -> Option<TransferClass> {
+        let Self(party, catalog, Marks { salt, has_holds }) = self;
+        let number = usize::from(id.0[0] ^ salt);
+        let class = match catalog.blocks.get(id) {
+            _ if party.is_old_release => TransferClass::default(),
+            Some(block) if block.has_preview() && number & 64 == 0 => TransferClass::Preview,
+            _ => TransferClass::ALL[number % TransferClass::ALL.len()],
+        };
+        (!has_holds || number < 128).then_some(class)
     }
 }
 
@@ -222,13 +387,7 @@ impl BlockStorage for PartyStorage<'_> {
         _repository: &RepositoryId,
         ids: &[BlockId],
     ) -> Result<Vec<Option<TransferClass>>, BlockStorageError> {
-        let Marks { salt, has_holds } = self.2;
-        let classify_root = |id: &BlockId| {
-            let number = usize::from(id.0[0] ^ salt);
-            let class = TransferClass::ALL[number % TransferClass::ALL.len()];
-            (!has_holds || number < 128).then_some(class)
-        };
-        Ok(ids.iter().map(classify_root).collect())
+        Ok(ids.iter().map(|id| self.classify_root(id)).collect())
     }
 
     fn rebuild_roots(

@@ -106,6 +106,10 @@ impl Link {
                 roots,
                 class,
             } => {
+                // An earlier `Reclassify` belongs to an earlier offer, whose receipt it has crossed.
+                for (id, _) in &roots {
+                    self.early_classes.remove(&(repository, *id));
+                }
                 let terms = OfferTerms {
                     class,
                     is_listed: false,

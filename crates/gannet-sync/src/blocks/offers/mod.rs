@@ -83,6 +83,8 @@ pub(super) struct Offerer {
     refusals: BTreeMap<RepositoryId, (u64, OfferResult)>,
     /// Those of them with a refused root of the classes 0 to 2.
     refused_work: BTreeSet<RepositoryId>,
+    /// The refused roots of later classes, which are offered again at once if they move to the classes 0 to 2.
+    refused_media: BTreeMap<(RepositoryId, BlockId), Offer>,
     retry_at: Option<Duration>,
     /// The retries since the remote last stored a root. Each doubles the delay of the next.
     retry_count: u32,
@@ -250,6 +252,7 @@ impl Offerer {
         self.cursors.remove(&repository);
         self.refusals.remove(&repository);
         self.refused_work.remove(&repository);
+        self.refused_media.retain(|key, _| key.0 != repository);
         self.postponed.remove(&repository);
         self.streamed.retain(|key| key.0 != repository);
         self.stop_repository(repository);
@@ -331,10 +334,12 @@ impl Offerer {
             return None;
         }
         while let Some(repository) = self.stale_classes.pop_first() {
-            let offers =
-                (self.iter_unsent().chain(self.outstanding.iter())).filter(|(other, offer)| {
-                    *other == repository && offer.bytes != RELEASED_TREE_BYTES
-                });
+            let refused = (self.refused_media.iter()).map(|(key, offer)| (key.0, *offer));
+            let offers = (self
+                .iter_unsent()
+                .chain(self.outstanding.iter())
+                .chain(refused))
+            .filter(|(other, offer)| *other == repository && offer.bytes != RELEASED_TREE_BYTES);
             let roots = Vec::from_iter(offers.map(|(_, offer)| (offer.id, offer.bytes)));
             if !roots.is_empty() {
                 self.is_reclassifying = true;
@@ -355,10 +360,12 @@ impl Offerer {
         let mut changes = BTreeMap::<_, Vec<_>>::new();
         for offer in offers {
             let key = (repository, offer.id);
+            let is_work = offer.class.is_some_and(TransferClass::is_work);
             if let Some(unsent) = self
                 .queue
                 .remove(&key)
                 .or_else(|| self.withheld.remove(&key))
+                .or_else(|| is_work.then(|| self.refused_media.remove(&key))?)
             {
                 self.queue_offers(
                     repository,
@@ -593,15 +600,10 @@ impl Offerer {
                 return true;
             }
         }
-        let has_work = roots.iter().any(|id| {
-            (self
-                .outstanding
-                .get(&(repository, *id))
-                .and_then(|offer| offer.class))
-            .is_some_and(TransferClass::is_work)
-        });
-        let offers = (roots.iter()).filter_map(|id| self.outstanding.get(&(repository, *id)));
-        let first_index = offers.map(|offer| offer.index).min().unwrap_or(0);
+        let offers = Vec::from_iter(
+            (roots.iter()).filter_map(|id| self.outstanding.get(&(repository, *id))),
+        );
+        let first_index = offers.iter().map(|offer| offer.index).min().unwrap_or(0);
         // `Needed` for a complete root would have it offered again without end.
         let is_probed = self.is_probed(repository);
         let is_valid = |offer: Offer| {
@@ -629,8 +631,17 @@ impl Offerer {
             self.needed.entry(repository).or_default().extend(roots);
         } else if self.cursors.contains_key(&repository) {
             let refusal = self.refusals.entry(repository).or_insert((0, offer_result));
+            let (work, media): (Vec<_>, Vec<_>) = (offers.into_iter())
+                .partition(|offer| offer.class.is_some_and(TransferClass::is_work));
+            (self.refused_media).extend(
+                media
+                    .into_iter()
+                    .map(|offer| ((repository, offer.id), offer)),
+            );
             // The latter two stop the remaining offers too.
-            if has_work || matches!(offer_result, OfferResult::NotGranted | OfferResult::Banned) {
+            if !work.is_empty()
+                || matches!(offer_result, OfferResult::NotGranted | OfferResult::Banned)
+            {
                 self.refused_work.insert(repository);
             }
             *refusal = (refusal.0 + roots.len() as u64, offer_result);
@@ -684,6 +695,8 @@ impl Offerer {
             && !(self.refused_work.iter()).any(|repository| self.refusals.contains_key(repository))
             && self.needed.is_empty()
             && !self.is_rebuilding
+            && !self.is_reclassifying
+            && self.stale_classes.is_empty()
             && !self.has_outstanding_work()
             && self
                 .queue

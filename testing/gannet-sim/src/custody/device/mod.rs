@@ -15,7 +15,7 @@ use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use super::{
     RELAY_KEY,
     content::Catalog,
-    transfer::{Party, transfer_blocks},
+    transfer::{Conditions, Party, transfer_blocks},
 };
 use crate::{
     Rng, Violation,
@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// Few paths, so that edits conflict.
-const PATHS: [&str; 4] = ["a.csv", "b.tif", "c/d.csv", "e.gpkg"];
+const PATHS: [&str; 4] = ["a.csv", "b.jpg", "c/d.csv", "e.gpkg"];
 const FILE_SIZE: u64 = 10_000;
 
 pub(super) struct Device {
@@ -49,6 +49,7 @@ pub(super) struct Device {
     pub approved_ids: BTreeSet<OperationId>,
     /// The cases that the current step exercised.
     pub cases: Vec<&'static str>,
+    is_old_release: bool,
     rng: Rng,
     repository: RepositoryId,
     authorship: Authorship,
@@ -76,6 +77,7 @@ impl Device {
             trusted_roots: BTreeSet::new(),
             approved_ids: BTreeSet::new(),
             cases: Vec::new(),
+            is_old_release: rng.random_ratio(1, 5),
             rng: Rng::from_rng(rng),
             authorship: Authorship::default(),
             working_files: BTreeMap::new(),
@@ -124,8 +126,15 @@ impl Device {
             _ => {
                 let previous = self.working_files.get(&target).map(|(root, _)| *root);
                 let previous = previous.filter(|root| catalog.is_complete(&self.storage, *root));
-                let root =
-                    catalog.generate_content(previous, target.ends_with(".gpkg"), &mut self.rng);
+                let root = match target.ends_with(".jpg")
+                    && !self.is_old_release
+                    && self.rng.random()
+                {
+                    true => catalog.generate_photograph(&mut self.rng),
+                    false => {
+                        catalog.generate_content(previous, target.ends_with(".gpkg"), &mut self.rng)
+                    }
+                };
                 catalog.store_content(&self.storage, root);
                 self.cases.push("edit: write");
                 vec![(target, Some(root))]
@@ -208,6 +217,20 @@ impl Device {
         state.get_membership().get_member_state(&key.signing) == MemberState::Revoked
     }
 
+    pub fn exchange_segments(&mut self, other: &mut Self) -> Result<(), Violation> {
+        other.receive_segments(&self.replica.segments)?;
+        self.receive_segments(&other.replica.segments)
+    }
+
+    /// Lists the roots of the current files that it wrote or has, and that its status does not list as not held.
+    pub fn list_claimed_roots(&self, catalog: &Catalog) -> Vec<BlockId> {
+        let roots = (self.entries.iter()).filter_map(|entry| entry.content.get_root());
+        Vec::from_iter(roots.filter(|root| {
+            (self.own_roots.contains(root) || self.has_copy(catalog, *root))
+                && !self.reports_unheld(catalog, *root)
+        }))
+    }
+
     /// Exchanges operations and blocks, and checks both devices out.
     pub fn sync_directly(
         [initiator, responder]: [&mut Self; 2],
@@ -215,10 +238,15 @@ impl Device {
         is_cut: bool,
         rng: &mut Rng,
     ) -> Result<(), Violation> {
-        responder.receive_segments(&initiator.replica.segments)?;
-        initiator.receive_segments(&responder.replica.segments)?;
+        initiator.exchange_segments(responder)?;
         let parties = [&*initiator, &*responder].map(|device| device.prepare_transfer(catalog));
-        transfer_blocks(parties, catalog, is_cut, rng)?;
+        let conditions = Conditions {
+            is_cut,
+            keeps_holds: true,
+            checks_work: false,
+        };
+        let report = transfer_blocks(parties.into(), catalog, conditions, rng)?;
+        initiator.cases.extend(report.cases);
         initiator.cases.push("sync: direct");
         initiator.check_out(catalog)?;
         responder.check_out(catalog)
@@ -236,6 +264,7 @@ impl Device {
             storage: &self.storage,
             working_roots: self.working_files.values().map(|(root, _)| *root).collect(),
             is_lying: false,
+            is_old_release: self.is_old_release,
         }
     }
 
@@ -324,7 +353,7 @@ impl Device {
     }
 
     /// Returns whether its status lists the current file with `root` as not held.
-    pub fn reports_unheld(&self, catalog: &Catalog, root: BlockId) -> bool {
+    fn reports_unheld(&self, catalog: &Catalog, root: BlockId) -> bool {
         !self.get_custody(root).is_held_by_relay
             && classify_unheld(
                 self.own_roots.contains(&root),

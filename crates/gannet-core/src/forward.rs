@@ -51,7 +51,7 @@ macro_rules! forward_reads {
 
 /// Implements every method of [`BlockStorage`](crate::transfer::BlockStorage) except `read_block` and
 /// `get_quota` by calling it on an expression of `self`, which may use `?`. With `@without_wants` it
-/// also leaves out `list_wants`.
+/// also leaves out `list_wants` and `list_obtainable_wants`.
 #[macro_export]
 macro_rules! forward_block_storage {
     ($self:ident => $inner:expr) => {
@@ -59,6 +59,9 @@ macro_rules! forward_block_storage {
         $crate::forward_block_storage! { @define $self, $inner;
             list_wants(repository: &$crate::RepositoryId, after: Option<$crate::transfer::WantKey>, limit: usize)
                 -> Vec<$crate::transfer::Want>;
+            list_obtainable_wants(
+                repository: &$crate::RepositoryId, remotes: &[$crate::PeerKey], after: Option<$crate::transfer::WantKey>, limit: usize
+            ) -> (Vec<$crate::transfer::Want>, bool);
         }
     };
     (@without_wants $self:ident => $inner:expr) => {

@@ -105,6 +105,18 @@ pub trait BlockStorage: Send + Sync {
         limit: usize,
     ) -> Result<Vec<Want>, BlockStorageError>;
 
+    /// Like [`Self::list_wants`], but may omit those that each of `remotes` lacks and that have no fallback, at no cost per
+    /// omitted want. Also returns whether it may have omitted a current version of the classes 0 to 2.
+    fn list_obtainable_wants(
+        &self,
+        repository: &RepositoryId,
+        _remotes: &[PeerKey],
+        after: Option<WantKey>,
+        limit: usize,
+    ) -> Result<(Vec<Want>, bool), BlockStorageError> {
+        Ok((self.list_wants(repository, after, limit)?, false))
+    }
+
     /// Lists the remotes that lack wanted roots of `repository`, each with its cursor as of which it lacks them.
     fn list_watches(
         &self,
@@ -270,6 +282,11 @@ impl WantedRoot {
             class: TransferClass::default(),
             successor: None,
         }
+    }
+
+    /// Returns whether it is a current version that may be in the classes 0 to 2.
+    pub fn is_work(&self) -> bool {
+        self.successor.is_none() && self.class.refine(self.bytes).is_work()
     }
 
     /// Returns the key by which wants are listed.

@@ -415,3 +415,56 @@ fn want_stays_until_its_last_source_drops_it_and_has_the_soonest_class() {
     assert_eq!(update_wants(Some(&[1]), &[]), [other.id, shared.id]);
     assert_eq!(update_wants(Some(&[2]), &[]), [other.id]);
 }
+
+#[test]
+fn listing_omits_the_wants_that_every_remote_lacks_until_it_reports_them() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path());
+    let ids = [1, 2, 3, 4, 5].map(|seed| BlockId([seed; 32]));
+    let mut wants = ids.map(|id| WantedRoot {
+        class: TransferClass::Media,
+        ..WantedRoot::new(id, 1000)
+    });
+    wants[0].class = TransferClass::Document;
+    wants[4].successor = Some(ids[3]);
+    let update = WantUpdate {
+        roots: &wants.map(|want| (0, want)),
+        ..WantUpdate::default()
+    };
+    assert!(store.update_wants(&REPOSITORY, &update).unwrap());
+    let (cursor, other_remote) = (store.issue_revision().unwrap().cursor, PeerKey([3; 32]));
+    let watch_roots = |remote, roots: &[BlockId]| TransferUpdate::Watch {
+        remote,
+        repository: REPOSITORY,
+        roots: roots.to_vec(),
+        cursor,
+    };
+    let list_seeds = |remotes: &[PeerKey], after, limit| {
+        let (wants, omits_work) =
+            (store.list_obtainable_wants(&REPOSITORY, remotes, after, limit)).unwrap();
+        (
+            Vec::from_iter(wants.iter().map(|want| want.root.id.0[0])),
+            omits_work,
+        )
+    };
+
+    apply_updates(&store, [watch_roots(REMOTE, &ids[..4])]);
+    assert_eq!(list_seeds(&[REMOTE], None, 9), (vec![4, 5], true));
+    for remotes in [&[][..], &[REMOTE, other_remote]] {
+        assert_eq!(list_seeds(remotes, None, 9), (vec![1, 2, 3, 4, 5], false));
+    }
+
+    apply_updates(&store, [watch_roots(other_remote, &ids[..2])]);
+    let remotes = [REMOTE, other_remote];
+    assert_eq!(list_seeds(&remotes, None, 2), (vec![3, 4], true));
+    assert_eq!(list_seeds(&remotes, Some(wants[3].get_key()), 2).0, [5]);
+
+    let advance = TransferUpdate::AdvanceWatch {
+        remote: REMOTE,
+        repository: REPOSITORY,
+        cursor,
+        completions: Some((vec![get_root_prefix(&ids[0])], cursor)),
+    };
+    apply_updates(&store, [advance]);
+    assert_eq!(list_seeds(&remotes, None, 9), (vec![1, 3, 4, 5], false));
+}

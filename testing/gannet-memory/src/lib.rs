@@ -447,6 +447,23 @@ impl BlockStorage for MemoryStorage {
             .collect())
     }
 
+    fn list_obtainable_wants(
+        &self,
+        repository: &RepositoryId,
+        remotes: &[PeerKey],
+        after: Option<WantKey>,
+        limit: usize,
+    ) -> Result<(Vec<Want>, bool), BlockStorageError> {
+        let mut wants = self.list_wants(repository, after, usize::MAX)?;
+        let omitted = wants.extract_if(.., |want| {
+            let is_lacking = |remote| want.lacking_remotes.contains(remote);
+            !remotes.is_empty() && remotes.iter().all(is_lacking) && !want.has_fallback
+        });
+        let omits_work = omitted.filter(|want| want.root.is_work()).count() > 0;
+        wants.truncate(limit);
+        Ok((wants, omits_work))
+    }
+
     fn classify_roots(
         &self,
         repository: &RepositoryId,

@@ -67,6 +67,7 @@ const SCHEMA: Schema = Schema {
         Migration::Sql(transfer::orphans::ORPHAN_UPGRADE),
         Migration::Sql(sealed::GENERATION_UPGRADE),
         Migration::Sql(sealed::COPY_UPGRADE),
+        Migration::Sql(transfer::watches::LACKING_COUNT_UPGRADE),
     ],
     is_durable: true,
 };

@@ -291,19 +291,24 @@ impl BlockStorage for BlockStore {
     ) -> Result<Vec<Want>, BlockStorageError> {
         Ok(self.read_repository(repository, |connection, number| {
             let wants = wants::list_wants(connection, number, after, limit)?;
-            (wants.into_iter())
-                .map(|root| {
-                    Ok(Want {
-                        root,
-                        holders: remotes::list_holders(connection, number, &root.id, false)?,
-                        lacking_remotes: watches::list_lacking_remotes(
-                            connection, number, &root.id,
-                        )?,
-                        is_preview_only: false,
-                        has_fallback: wants::has_fallback(connection, number, &root.id)?,
-                    })
-                })
-                .collect()
+            wants::describe_wants(connection, number, wants)
+        })?)
+    }
+
+    fn list_obtainable_wants(
+        &self,
+        repository: &RepositoryId,
+        remotes: &[PeerKey],
+        after: Option<WantKey>,
+        limit: usize,
+    ) -> Result<(Vec<Want>, bool), BlockStorageError> {
+        Ok(self.read_repository(repository, |connection, number| {
+            let (wants, omits_work) =
+                watches::list_obtainable_wants(connection, number, remotes, after, limit)?;
+            Ok((
+                wants::describe_wants(connection, number, wants)?,
+                omits_work,
+            ))
         })?)
     }
 

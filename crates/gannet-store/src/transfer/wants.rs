@@ -5,11 +5,15 @@ use std::collections::HashSet;
 use gannet_core::{
     BlockId, RepositoryId, TransferClass,
     block::{BlockLink, MAX_TREE_BYTES},
-    transfer::{WantKey, WantedRoot},
+    transfer::{Want, WantKey, WantedRoot},
 };
 use rusqlite::{Connection, Row};
 
-use super::{want_updates::delete_sources, watches::forget_root};
+use super::{
+    remotes::list_holders,
+    want_updates::delete_sources,
+    watches::{forget_root, list_lacking_remotes},
+};
 use crate::{BlockStore, StoreError};
 
 /// Adds `class`, an index of [`TransferClass::ALL`], and [`WantedRoot::successor`] to `wants`.
@@ -77,15 +81,38 @@ pub(super) fn list_wants(
     after: Option<WantKey>,
     limit: usize,
 ) -> Result<Vec<WantedRoot>, StoreError> {
-    let (class, bytes, id) = after.map_or((-1, 0, BlockId::ZERO), |(class, bytes, id)| {
-        (class as i8, bytes, id)
-    });
+    let (class, bytes, id) = encode_key(after);
     let mut select = connection.prepare_cached(
         "SELECT id, bytes, class, successor FROM wants
          WHERE repository = ?1 AND (class, bytes, id) > (?2, ?3, ?4) ORDER BY class, bytes, id",
     )?;
-    let rows = select.query_map((repository, class, bytes, id.0), read_want)?;
+    let rows = select.query_map((repository, class, bytes, id), read_want)?;
     Ok(rows.take(limit).collect::<Result<_, _>>()?)
+}
+
+/// Returns the columns `class, bytes, id` of `key`, or without one, values that precede every want.
+pub(super) fn encode_key(key: Option<WantKey>) -> (i8, u64, [u8; 32]) {
+    key.map_or((-1, 0, [0; 32]), |(class, bytes, id)| {
+        (class as i8, bytes, id.0)
+    })
+}
+
+/// Adds to each of `roots` what is known of its holders.
+pub(super) fn describe_wants(
+    connection: &Connection,
+    repository: i64,
+    roots: Vec<WantedRoot>,
+) -> Result<Vec<Want>, StoreError> {
+    let describe_want = |root: WantedRoot| {
+        Ok(Want {
+            root,
+            holders: list_holders(connection, repository, &root.id, false)?,
+            lacking_remotes: list_lacking_remotes(connection, repository, &root.id)?,
+            is_preview_only: false,
+            has_fallback: has_fallback(connection, repository, &root.id)?,
+        })
+    };
+    roots.into_iter().map(describe_want).collect()
 }
 
 pub(super) fn contains_want(
@@ -98,7 +125,7 @@ pub(super) fn contains_want(
         .exists((repository, &id.0))?)
 }
 
-pub(super) fn has_fallback(
+fn has_fallback(
     connection: &Connection,
     repository: i64,
     id: &BlockId,
@@ -168,7 +195,7 @@ pub(super) fn insert_want(
 ) -> Result<(), StoreError> {
     let (bytes, successor) = (root.bytes.min(MAX_TREE_BYTES), root.successor);
     connection
-        .prepare_cached("INSERT OR IGNORE INTO wants VALUES (?1, ?2, ?3, 0, ?4, ?5)")?
+        .prepare_cached("INSERT OR IGNORE INTO wants VALUES (?1, ?2, ?3, 0, ?4, ?5, 0)")?
         .execute((
             repository,
             &root.id.0,

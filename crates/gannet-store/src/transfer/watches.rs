@@ -1,12 +1,16 @@
 //! The wanted roots that a remote lacks. They are not queried again until it reports their completion.
 
 use gannet_core::{
-    BlockId, PeerKey,
-    transfer::{Completions, RootCursor, get_root_prefix},
+    BlockId, MAX_DOCUMENT_BYTES, PeerKey, TransferClass,
+    transfer::{Completions, RootCursor, WantKey, WantedRoot, get_root_prefix},
 };
 use rusqlite::Connection;
 
-use super::{remotes::insert_remote, roots, wants::contains_want};
+use super::{
+    remotes::insert_remote,
+    roots,
+    wants::{contains_want, encode_key, list_wants, read_want},
+};
 use crate::StoreError;
 
 /// Each root in `lacked_roots` was not complete at its remote as of that remote's cursor in `watches`.
@@ -19,12 +23,71 @@ pub(crate) const WATCH_UPGRADE: &str = "
         PRIMARY KEY (repository, root, remote)) WITHOUT ROWID;
 ";
 
+/// Adds to each want the number of its rows in `lacked_roots`, so that a listing can skip those that every remote lacks.
+pub(crate) const LACKING_COUNT_UPGRADE: &str = "
+    DELETE FROM lacked_roots;
+    DELETE FROM watches;
+    ALTER TABLE wants ADD COLUMN lacking_count INTEGER NOT NULL DEFAULT 0;
+    CREATE INDEX wants_by_lacking_count ON wants (repository, lacking_count, class, bytes, id);
+    CREATE TRIGGER count_lacked_root AFTER INSERT ON lacked_roots BEGIN
+        UPDATE wants SET lacking_count = lacking_count + 1 WHERE repository = new.repository AND id = new.root;
+    END;
+    CREATE TRIGGER uncount_lacked_root AFTER DELETE ON lacked_roots BEGIN
+        UPDATE wants SET lacking_count = lacking_count - 1 WHERE repository = old.repository AND id = old.root;
+    END;
+";
+
+/// See [`gannet_core::transfer::BlockStorage::list_obtainable_wants`]. It omits the wants that every watched remote lacks.
+pub(super) fn list_obtainable_wants(
+    connection: &Connection,
+    repository: i64,
+    remotes: &[PeerKey],
+    after: Option<WantKey>,
+    limit: usize,
+) -> Result<(Vec<WantedRoot>, bool), StoreError> {
+    let watches = list_watches(connection, repository)?;
+    let is_watched = |remote: &PeerKey| watches.iter().any(|(key, _)| key == remote);
+    if remotes.is_empty() || !remotes.iter().all(is_watched) {
+        return Ok((list_wants(connection, repository, after, limit)?, false));
+    }
+    let ((class, bytes, id), mut wants) = (encode_key(after), Vec::new());
+    for lacking_count in 0..=watches.len() {
+        let mut select = connection.prepare_cached(match lacking_count < watches.len() {
+            true => "SELECT id, bytes, class, successor FROM wants INDEXED BY wants_by_lacking_count
+                     WHERE repository = ?1 AND lacking_count = ?5 AND (class, bytes, id) > (?2, ?3, ?4) ORDER BY class, bytes, id",
+            false => "SELECT DISTINCT w.id, w.bytes, w.class, w.successor FROM wants f INDEXED BY wants_by_successor
+                      CROSS JOIN wants w INDEXED BY wants_by_id ON w.repository = ?1 AND w.id = f.successor
+                      WHERE f.repository = ?1 AND f.successor IS NOT NULL AND w.lacking_count = ?5
+                          AND (w.class, w.bytes, w.id) > (?2, ?3, ?4) ORDER BY w.class, w.bytes, w.id",
+        })?;
+        let rows = select.query_map((repository, class, bytes, id, lacking_count), read_want)?;
+        wants.extend(rows.take(limit).collect::<Result<Vec<_>, _>>()?);
+    }
+    wants.sort_unstable_by_key(WantedRoot::get_key);
+    wants.truncate(limit);
+    let mut select = connection.prepare_cached(
+        "SELECT id, bytes, class, successor FROM wants INDEXED BY wants_by_lacking_count
+         WHERE repository = ?1 AND lacking_count = ?2 AND (class, bytes) <= (?3, ?4)",
+    )?;
+    let class = TransferClass::Document as u8;
+    for want in select.query_map(
+        (repository, watches.len(), class, MAX_DOCUMENT_BYTES),
+        read_want,
+    )? {
+        if want?.is_work() {
+            return Ok((wants, true));
+        }
+    }
+    Ok((wants, false))
+}
+
 pub(super) fn list_watches(
     connection: &Connection,
     repository: i64,
 ) -> Result<Vec<(PeerKey, RootCursor)>, StoreError> {
     let mut select = connection.prepare_cached(
-        "SELECT key, w.sequence, w.digest FROM watches w CROSS JOIN block_remotes ON number = remote WHERE repository = ?1",
+        "SELECT key, w.sequence, w.digest FROM watches w CROSS JOIN block_remotes ON number = remote
+         WHERE repository = ?1 AND EXISTS (SELECT 1 FROM lacked_roots l WHERE l.repository = ?1 AND l.remote = w.remote)",
     )?;
     let rows = select.query_map([repository], |row| {
         let (key, sequence, digest): (_, _, i64) = row.try_into()?;

@@ -118,7 +118,9 @@ pub(super) enum LinkCompletion {
 
 pub(super) struct WantPage {
     pub wants: Vec<Want>,
-    /// The cursor of each remote that lacks some of `wants`.
+    /// Whether a want of the classes 0 to 2 is left out, because every source lacks it.
+    pub omits_work: bool,
+    /// The cursor of each remote that lacks some want.
     pub watches: Vec<(PeerKey, RootCursor)>,
     /// The size of all wants, on the first page of a pass.
     pub total_bytes: Option<u64>,

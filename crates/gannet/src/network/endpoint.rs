@@ -99,6 +99,21 @@ impl BlockStorage for LazyBlockStorage {
         Ok(wants)
     }
 
+    fn list_obtainable_wants(
+        &self,
+        repository: &RepositoryId,
+        remotes: &[PeerKey],
+        after: Option<WantKey>,
+        limit: usize,
+    ) -> Result<(Vec<Want>, bool), BlockStorageError> {
+        match self.1 {
+            ContentScope::All => {
+                (self.get_store()?).list_obtainable_wants(repository, remotes, after, limit)
+            }
+            _ => Ok((self.list_wants(repository, after, limit)?, false)),
+        }
+    }
+
     fn read_block(
         &self,
         repository: &RepositoryId,

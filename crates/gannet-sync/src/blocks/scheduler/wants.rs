@@ -79,13 +79,12 @@ impl Scheduler {
             pass.is_finished = page.wants.len() < PAGE_LENGTH;
             let (pass_number, is_finished) = (pass.number, pass.is_finished);
             self.start_watches(repository, &page.watches);
-            let mut has_skipped_work = false;
+            let mut has_skipped_work = page.omits_work;
             for want in page.wants {
                 let root = want.root;
                 let lacking = self.list_watching_links(repository, &want.lacking_remotes);
                 if self.is_lacked_everywhere(repository, &want, &lacking) {
-                    has_skipped_work |=
-                        root.successor.is_none() && root.class.refine(root.bytes).is_work();
+                    has_skipped_work |= root.is_work();
                     continue;
                 }
                 let index =
@@ -141,23 +140,24 @@ impl Scheduler {
         let pass = &mut self.repositories.get_mut(&repository)?.pass;
         pass.is_listing = true;
         let after = pass.after;
+        let remotes = self.list_watchable_remotes(repository);
         Some(Job::new(move |context| {
             let page = catch_panic(|| {
-                let wants = context
-                    .storage
-                    .list_wants(&repository, after, PAGE_LENGTH)?;
+                let (wants, omits_work) = (context.storage).list_obtainable_wants(
+                    &repository,
+                    &remotes,
+                    after,
+                    PAGE_LENGTH,
+                )?;
                 let total_bytes = match (wants.len() == PAGE_LENGTH, after) {
                     (true, None) => Some(context.storage.sum_wants(&repository)?),
                     (true, Some(_)) => None,
                     (false, _) => Some(0),
                 };
-                let watches = match wants.iter().any(|want| !want.lacking_remotes.is_empty()) {
-                    true => context.storage.list_watches(&repository)?,
-                    false => Vec::new(),
-                };
                 Ok(WantPage {
                     wants,
-                    watches,
+                    omits_work,
+                    watches: context.storage.list_watches(&repository)?,
                     total_bytes,
                 })
             });

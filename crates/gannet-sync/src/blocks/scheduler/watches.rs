@@ -203,6 +203,13 @@ impl Scheduler {
         )
     }
 
+    /// Returns the keys of the sources of `repository` if all of them report their new roots, and else none.
+    pub(super) fn list_watchable_remotes(&self, repository: RepositoryId) -> Vec<PeerKey> {
+        let links = self.repositories[&repository].sources.iter();
+        let keys = links.map(|link| self.can_watch(*link).then(|| self.sources[link].peer));
+        keys.collect::<Option<_>>().unwrap_or_default()
+    }
+
     /// Returns whether `want` is not active and every source lacks it, so that it needs no memory.
     pub(super) fn is_lacked_everywhere(
         &self,
@@ -213,8 +220,8 @@ impl Scheduler {
         let entry = &self.repositories[&repository];
         lacking.len() == entry.sources.len()
             && !entry.roots.contains_key(&want.root.id)
- // A fallback looks for its successor among the active roots.
- && !want.has_fallback
+            // A fallback looks for its successor among the active roots.
+            && !want.has_fallback
     }
 
     /// Takes `lacking` to lack a root, and queries the sources that have reported its completion.

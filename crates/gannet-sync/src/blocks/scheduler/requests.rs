@@ -25,6 +25,8 @@ const STALLED_EXAMINATION_INTERVAL: Duration = Duration::from_millis(500);
 const SEND_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a block that is still arriving is stored.
 const PARTIAL_SAVE_INTERVAL: Duration = Duration::from_secs(2);
+/// A relay does that only for one that needs longer than this, since each time rewrites the prefix, for thousands of sources.
+const MIN_RELAY_PARTIAL_TIME: Duration = Duration::from_secs(20);
 /// A request moves to an idle source that would answer it in half the time, less this margin.
 const REASSIGNMENT_MARGIN: Duration = Duration::from_millis(200);
 /// The most requests of a slow source that one examination considers.
@@ -232,9 +234,13 @@ impl Scheduler {
         if has_paused {
             self.release_streamed_roots(link);
         }
+        let is_device = self.mode == PartyKind::Device;
         let source = self.get_source(link);
         if let Some(flight) = source.flights.front().filter(|flight| !flight.is_cancelled)
             && now >= source.saved_at + PARTIAL_SAVE_INTERVAL
+            && (is_device
+                || estimate_duration(flight.estimated_bytes, source.meter.estimate_rate(now))
+                    > MIN_RELAY_PARTIAL_TIME)
         {
             let key = flight.key;
             source.saved_at = now;

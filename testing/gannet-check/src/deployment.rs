@@ -16,6 +16,8 @@ pub struct Deployment {
     pub upgrades_nodes: bool,
     /// The further options of each relay that runs `current`.
     pub relay_options: Vec<String>,
+    /// The program that replaces the relay during each period of load.
+    pub lying_relay: Option<PathBuf>,
     /// The server on which each relay that runs `current` keeps its sealed packs.
     pub s3_server: Option<S3Server>,
     /// Whether each node has a simulated disk of its own, which fails and loses power.

@@ -49,6 +49,8 @@ pub struct Fleet<'a> {
     pub relay_options: Vec<String>,
     /// Held from the kill of a server under load until it runs again.
     pub restart_lock: Mutex<()>,
+    /// While the relay lies, the seed of its next start.
+    pub lying_seed: Mutex<Option<u64>>,
     /// The programs and the kind of storage.
     pub deployment: &'a Deployment,
     /// The nodes that still run the earlier release.
@@ -85,6 +87,7 @@ impl<'a> Fleet<'a> {
             uses_daemons: false,
             relay_options: Vec::new(),
             restart_lock: Mutex::default(),
+            lying_seed: Mutex::default(),
             relay_url: OnceLock::new(),
             deployment,
         };
@@ -201,42 +204,11 @@ impl<'a> Fleet<'a> {
     pub fn start_server(&self, node: &str, options: &[&str]) -> Result<String> {
         let index = self.devices.iter().position(|device| device.name == node);
         let mut command = match index {
-            Some(index) => self.devices[index].build_command()?,
-            None => Command::new(self.get_binary(node)),
+            Some(index) => self.build_device_server(&self.devices[index])?,
+            None => self.build_relay(node)?,
         };
-        match index {
-            Some(_) if self.uses_daemons => {
-                command.args(["daemon", "--no-discovery", "--no-status-page"])
-            }
-            Some(_) => command.arg("serve"),
-            None => {
-                self.get_storage(node)?.attach_command(&mut command)?;
-                command
-                    .args(["relay", "--data"])
-                    .arg(self.get_relay_directory(node)?)
-                    .args(&self.relay_options)
-            }
-        };
-        if index.is_none() && !self.old_nodes.contains(node) {
-            command.args(&self.deployment.relay_options);
-            if let Some(bucket) = &self.bucket {
-                bucket.configure_relay(&mut command, node);
-            }
-        }
-        if node == MIRROR {
-            command.arg("--mirror").arg(
-                self.relay_url
-                    .get()
-                    .context("the relay has never started")?,
-            );
-        }
-        // Each fleet has its own loopback address, so that concurrent fleets never reach each other.
-        let hash = blake3::hash(self.root.as_os_str().as_encoded_bytes());
-        let [first, second, third, ..] = hash.as_bytes().map(|byte| byte % 250 + 1);
         let port = RELAY_PORT + index.map_or(0, |index| index + 1) - usize::from(node == MIRROR);
-        command
-            .arg("--listen")
-            .arg(format!("127.{first}.{second}.{third}:{port}"));
+        command.arg("--listen").arg(self.format_address(port));
         let mut process = Process::spawn(command.args(options), &[])?;
         let url = process.wait_for_url();
         self.servers.lock().insert(node.to_owned(), process);
@@ -246,6 +218,56 @@ impl<'a> Fleet<'a> {
             Err(_) => self.kill_server(node)?,
         }
         url
+    }
+
+    /// Each fleet has its own loopback address, so that concurrent fleets never reach each other.
+    fn format_address(&self, port: usize) -> String {
+        let hash = blake3::hash(self.root.as_os_str().as_encoded_bytes());
+        let [first, second, third, ..] = hash.as_bytes().map(|byte| byte % 250 + 1);
+        format!("127.{first}.{second}.{third}:{port}")
+    }
+
+    fn build_device_server(&self, device: &Device) -> Result<Command> {
+        let mut command = device.build_command()?;
+        match self.uses_daemons {
+            true => command.args(["daemon", "--no-discovery", "--no-status-page"]),
+            false => command.arg("serve"),
+        };
+        Ok(command)
+    }
+
+    fn build_relay(&self, node: &str) -> Result<Command> {
+        let mut command = Command::new(self.get_binary(node));
+        if let (RELAY, Some(program), Some(seed)) =
+            (node, &self.deployment.lying_relay, &mut *self.lying_seed.lock())
+        {
+            *seed = seed.wrapping_add(1);
+            command = Command::new(program);
+            command.args(["--repository", &self.get_repository_id()?]);
+            command.args(["--seed", &seed.to_string()]);
+        } else {
+            command.arg("relay").args(&self.relay_options);
+            if !self.old_nodes.contains(node) {
+                command.args(&self.deployment.relay_options);
+            }
+        }
+        self.get_storage(node)?.attach_command(&mut command)?;
+        command.arg("--data").arg(self.get_relay_directory(node)?);
+        if let Some(bucket) = self.get_bucket(node) {
+            bucket.configure_relay(&mut command, node);
+        }
+        if node == MIRROR {
+            let relay_url = self.relay_url.get();
+            (command.arg("--mirror")).arg(relay_url.context("the relay has never started")?);
+        }
+        Ok(command)
+    }
+
+    fn get_repository_id(&self) -> Result<String> {
+        let repository_url = self.recorder.lock_checker().repository_url.clone();
+        (repository_url.as_deref())
+            .and_then(|url| Some(url.split(['/', '?']).nth(3)?.to_owned()))
+            .context("the record has no repository")
     }
 
     /// Sends SIGKILL to the server of `node`, if it has one.
@@ -352,10 +374,7 @@ impl<'a> Fleet<'a> {
         let storage = Storage::open(directory.path(), OBSERVER, false)?;
         let observer = Device::new(self, storage, OBSERVER);
         copy_directory(&self.get_device(OBSERVER)?.home, &observer.home)?;
-        let repository_url = self.recorder.lock_checker().repository_url.clone();
-        let repository_id = (repository_url.as_deref())
-            .and_then(|url| url.split(['/', '?']).nth(3))
-            .context("the record has no repository")?;
+        let repository_id = self.get_repository_id()?;
         let public_url = server_url.split("&token=").next().unwrap_or(server_url);
         self.recorder.append_event(Event::RelayAuditStarted)?;
         let output = observer.run_command(&[

@@ -73,6 +73,11 @@ struct Worker<'a> {
 /// Starts all servers, runs `load`, and leaves the servers running.
 pub fn run_load(fleet: &Fleet, load: Load) -> Result<()> {
     fleet.sync_storage()?;
+    let has_lying_relay = fleet.deployment.lying_relay.is_some();
+    if has_lying_relay {
+        *fleet.lying_seed.lock() = Some(load.seed);
+        fleet.recorder.append_event(Event::RelayLies { is_lying: true })?;
+    }
     fleet.start_server(RELAY, &[])?;
     if load.is_field_use {
         fleet.start_server(MIRROR, &[])?;
@@ -112,6 +117,12 @@ pub fn run_load(fleet: &Fleet, load: Load) -> Result<()> {
             .map_err(|_| anyhow!("the signal thread panicked"))?
             .and(result)
     })?;
+    if has_lying_relay {
+        *fleet.lying_seed.lock() = None;
+        fleet.kill_server(RELAY)?;
+        fleet.start_server(RELAY, &[])?;
+        fleet.recorder.append_event(Event::RelayLies { is_lying: false })?;
+    }
     if let Some(bucket) = &fleet.bucket {
         let fault_count = bucket.end_faults() as usize;
         fleet

@@ -78,6 +78,9 @@ struct RunArguments {
     /// Keep the relays' sealed packs on an S3 server on loopback, whose requests fail during the load
     #[arg(long)]
     bucket: bool,
+    /// During the load, run `gannet-lying-relay` from beside this binary, which withholds and corrupts
+    #[arg(long, conflicts_with = "bucket")]
+    lying_relay: bool,
     /// Upgrade one of --old-nodes before each period of `field` and `transfers`
     #[arg(long)]
     upgrade: bool,
@@ -153,6 +156,9 @@ fn main() -> Result<ExitCode> {
         old_nodes: arguments.old_nodes,
         upgrades_nodes: run.is_some_and(|run| run.upgrade),
         relay_options: arguments.relay_options,
+        lying_relay: (run.filter(|run| run.lying_relay))
+            .map(|_| env::current_exe().map(|path| path.with_file_name("gannet-lying-relay")))
+            .transpose()?,
         s3_server: (run.filter(|run| run.bucket))
             .map(|_| S3Server::start(&env::temp_dir()).context("--bucket needs SeaweedFS"))
             .transpose()?,

@@ -167,6 +167,8 @@ pub enum Event {
     RelayScanned { matches: Vec<String> },
     /// The relay's data was rolled back or wiped.
     RelayReset { is_wiped: bool },
+    /// The relay withholds and corrupts from now on, or has become honest again.
+    RelayLies { is_lying: bool },
     /// The stopped relay has kept only its bucket and its identity. If `is_flushed`, `relay flush` had succeeded.
     MachineLost { is_flushed: bool },
     /// The stopped `node` runs the current program from now on.

@@ -147,3 +147,12 @@ fn each_old_node_runs_the_old_program() {
         assert!(stderr.contains("/missing/gannet"), "{node}: {stderr}");
     }
 }
+
+#[test]
+fn one_fleet_keeps_every_promise_beside_a_lying_relay() {
+    check_scenario(
+        "disks",
+        &["--lying-relay"],
+        &["period with a lying relay", "relay convergence"],
+    );
+}

@@ -285,6 +285,9 @@ impl Checker {
                 );
                 self.withdraw_held();
             }
+            Event::RelayLies { is_lying } => {
+                self.add_count("period with a lying relay", usize::from(*is_lying))
+            }
             Event::MachineLost { is_flushed: true } => {
                 self.add_count("lost machine after a flush", 1)
             }

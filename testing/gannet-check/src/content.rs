@@ -67,11 +67,11 @@ pub fn identify_content(bytes: &[u8]) -> Content {
     }
 }
 
-/// Removes every `.conflict-ID` component from `path`.
+/// Removes from `path` every `.conflict-ID` component, and the `.from-CLIENT` of a renamed upload.
 pub fn strip_conflict_suffix(path: &str) -> String {
     let parts = path.split('.');
     let parts: Vec<_> = parts
-        .filter(|part| !part.starts_with("conflict-"))
+        .filter(|part| !part.starts_with("conflict-") && !part.starts_with("from-"))
         .collect();
     parts.join(".")
 }

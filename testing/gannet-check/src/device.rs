@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use serde_json::Value;
 
 use crate::{
@@ -18,6 +19,7 @@ use crate::{
     process::{COMMAND_TIMEOUT, Process},
     record::{Answer, Event, Exit, Recorder, Version},
     storage::Storage,
+    table::is_table,
 };
 
 /// The number of a device's newest saved versions whose content each audit reads.
@@ -59,6 +61,8 @@ pub struct Device<'a> {
     pub is_old: bool,
     /// The disk of its home and its working directory.
     pub storage: Storage,
+    /// Held from the start of `status` or `log` until it is recorded, so that no later upload is recorded first.
+    pub snapshot_lock: Mutex<()>,
 }
 
 impl<'a> Device<'a> {
@@ -72,6 +76,7 @@ impl<'a> Device<'a> {
             binary: fleet.get_binary(name),
             is_old: fleet.old_nodes.contains(name),
             storage,
+            snapshot_lock: Mutex::default(),
         }
     }
 
@@ -116,6 +121,7 @@ impl<'a> Device<'a> {
         input: &str,
         interruption: Option<Interruption>,
     ) -> Result<Output> {
+        let _guard = matches!(arguments[0], "status" | "log").then(|| self.snapshot_lock.lock());
         let mut command = self.build_command()?;
         if !matches!(arguments[0], "id" | "init" | "clone") {
             command.arg("-C").arg(&self.directory);
@@ -167,12 +173,13 @@ impl<'a> Device<'a> {
         Ok(Output { exit, answer, json })
     }
 
-    /// Lists the paths in the working directory.
+    /// Lists the paths in the working directory, except those of tables.
     pub fn list_paths(&self) -> Result<Vec<String>> {
         let files = list_files(&self.directory)?;
         files
             .iter()
             .map(|file| Ok(file.strip_prefix(&self.directory)?.display().to_string()))
+            .filter(|path| !path.as_deref().is_ok_and(is_table))
             .collect()
     }
 
@@ -238,6 +245,7 @@ fn parse_answer(name: &str, exit: Exit, stdout: &[u8], json: &Value) -> Option<A
             parse_count(&value["size"])?,
         ))
     };
+    let is_checked = |value: &&Value| !value["path"].as_str().is_some_and(is_table);
     // After a crash, an edit may be saved under a conflict name.
     let parse_change = |value: &Value| {
         parse_version(value).map(|Version(path, size)| Version(strip_conflict_suffix(&path), size))
@@ -270,6 +278,7 @@ fn parse_answer(name: &str, exit: Exit, stdout: &[u8], json: &Value) -> Option<A
                 let writes = operation["changes"]
                     .as_array()?
                     .iter()
+                    .filter(is_checked)
                     .filter(|change| change["delete"] != true);
                 log.insert(
                     parse_id(&operation["id"])?,
@@ -279,7 +288,7 @@ fn parse_answer(name: &str, exit: Exit, stdout: &[u8], json: &Value) -> Option<A
             Answer::Log(log)
         }
         "ls" => {
-            let files = json["files"].as_array()?.iter();
+            let files = json["files"].as_array()?.iter().filter(is_checked);
             Answer::Listing(
                 files
                     .map(|file| Some((parse_version(file)?, file["state"] == "complete")))

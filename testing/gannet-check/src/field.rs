@@ -87,7 +87,7 @@ fn select_all_files(fleet: &Fleet) -> Result<()> {
 }
 
 /// Polls `is_done` until the timeout. The checker reports a state that is still wrong then.
-pub fn wait_until(is_done: impl Fn() -> Result<bool>) -> Result<()> {
+pub fn wait_until(mut is_done: impl FnMut() -> Result<bool>) -> Result<()> {
     let deadline = Instant::now() + CONVERGENCE_TIMEOUT;
     while !is_done()? && Instant::now() < deadline {
         thread::sleep(POLL_INTERVAL);

@@ -23,12 +23,15 @@ use crate::{
     process::{COMMAND_TIMEOUT, Process},
     record::{Event, Exit, MIRROR, OBSERVER, RELAY, Recorder, Route},
     storage::Storage,
+    table::keep_modification_times,
 };
 
 const DEVICE_COUNT: usize = 3;
 /// Below the ephemeral range, so that no client takes it during a restart. Devices use the following ports,
 /// and the mirror the preceding one.
 const RELAY_PORT: usize = 17447;
+/// The gateway of the first device. The others use the following ports.
+const GATEWAY_PORT: usize = 17480;
 /// The `--timeout` of a sync that no fault interrupts.
 pub const SYNC_TIMEOUT_SECONDS: &str = "120";
 const BUNDLE_DIRECTORY: &str = "bundles";
@@ -45,6 +48,8 @@ pub struct Fleet<'a> {
     pub servers: Mutex<BTreeMap<String, Process>>,
     /// Whether a device's server is `daemon` instead of `serve`.
     pub uses_daemons: bool,
+    /// Whether each daemon of the current program serves WebDAV.
+    pub has_gateways: bool,
     /// The further options of the relay and the mirror.
     pub relay_options: Vec<String>,
     /// Held from the kill of a server under load until it runs again.
@@ -85,6 +90,7 @@ impl<'a> Fleet<'a> {
             root,
             servers: Mutex::default(),
             uses_daemons: false,
+            has_gateways: false,
             relay_options: Vec::new(),
             restart_lock: Mutex::default(),
             lying_seed: Mutex::default(),
@@ -154,7 +160,8 @@ impl<'a> Fleet<'a> {
     /// Kills the server of `node` and cuts the power of its simulated disk. No command may run on it.
     pub fn cut_power(&self, node: &str, rng: &mut ChaCha8Rng) -> Result<()> {
         self.kill_server(node)?;
-        self.get_storage(node)?.lose_power(rng)?;
+        let storage = self.get_storage(node)?;
+        keep_modification_times(&storage.path, || storage.lose_power(rng))?;
         if let Some(device) = self.devices.iter().find(|device| device.name == node) {
             rewrite_truncated_edits(device)?;
         }
@@ -204,7 +211,7 @@ impl<'a> Fleet<'a> {
     pub fn start_server(&self, node: &str, options: &[&str]) -> Result<String> {
         let index = self.devices.iter().position(|device| device.name == node);
         let mut command = match index {
-            Some(index) => self.build_device_server(&self.devices[index])?,
+            Some(index) => self.build_device_server(index)?,
             None => self.build_relay(node)?,
         };
         let port = RELAY_PORT + index.map_or(0, |index| index + 1) - usize::from(node == MIRROR);
@@ -227,20 +234,31 @@ impl<'a> Fleet<'a> {
         format!("127.{first}.{second}.{third}:{port}")
     }
 
-    fn build_device_server(&self, device: &Device) -> Result<Command> {
+    /// Returns the address of the gateway of the device at `index`.
+    pub fn format_gateway_address(&self, index: usize) -> String {
+        self.format_address(GATEWAY_PORT + index)
+    }
+
+    fn build_device_server(&self, index: usize) -> Result<Command> {
+        let device = &self.devices[index];
         let mut command = device.build_command()?;
         match self.uses_daemons {
             true => command.args(["daemon", "--no-discovery", "--no-status-page"]),
             false => command.arg("serve"),
         };
+        if self.uses_daemons && self.has_gateways && !device.is_old {
+            command.args(["--gateway", &self.format_gateway_address(index)]);
+        }
         Ok(command)
     }
 
     fn build_relay(&self, node: &str) -> Result<Command> {
         let mut command = Command::new(self.get_binary(node));
-        if let (RELAY, Some(program), Some(seed)) =
-            (node, &self.deployment.lying_relay, &mut *self.lying_seed.lock())
-        {
+        if let (RELAY, Some(program), Some(seed)) = (
+            node,
+            &self.deployment.lying_relay,
+            &mut *self.lying_seed.lock(),
+        ) {
             *seed = seed.wrapping_add(1);
             command = Command::new(program);
             command.args(["--repository", &self.get_repository_id()?]);

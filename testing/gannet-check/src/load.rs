@@ -21,10 +21,11 @@ use crate::{
     fleet::Fleet,
     photograph::{PHOTOGRAPH_BASE_SIZE, PHOTOGRAPH_EXTENSION},
     process::FORK_LOCK,
-    record::{Answer, Content, Event, Exit, MIRROR, RELAY, Version},
+    record::{Answer, Content, Event, Exit, MIRROR, RELAY, Recorder, Version},
 };
 
-const SHARED_DIRECTORY: &str = "shared";
+/// Has the files that all devices edit.
+pub const SHARED_DIRECTORY: &str = "shared";
 /// Has files that nobody edits, and that commands select only as a whole.
 pub const ARCHIVE_DIRECTORY: &str = "archive";
 const SHARED_PATH_COUNT: usize = 5;
@@ -76,7 +77,9 @@ pub fn run_load(fleet: &Fleet, load: Load) -> Result<()> {
     let has_lying_relay = fleet.deployment.lying_relay.is_some();
     if has_lying_relay {
         *fleet.lying_seed.lock() = Some(load.seed);
-        fleet.recorder.append_event(Event::RelayLies { is_lying: true })?;
+        fleet
+            .recorder
+            .append_event(Event::RelayLies { is_lying: true })?;
     }
     fleet.start_server(RELAY, &[])?;
     if load.is_field_use {
@@ -121,7 +124,9 @@ pub fn run_load(fleet: &Fleet, load: Load) -> Result<()> {
         *fleet.lying_seed.lock() = None;
         fleet.kill_server(RELAY)?;
         fleet.start_server(RELAY, &[])?;
-        fleet.recorder.append_event(Event::RelayLies { is_lying: false })?;
+        fleet
+            .recorder
+            .append_event(Event::RelayLies { is_lying: false })?;
     }
     if let Some(bucket) = &fleet.bucket {
         let fault_count = bucket.end_faults() as usize;
@@ -184,6 +189,28 @@ pub fn rewrite_truncated_edits(device: &Device) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Draws the least size of a new version of `path`.
+pub fn choose_size(path: &str, rng: &mut ChaCha8Rng) -> usize {
+    let size = BASE_SIZES[rng.random_range(0..BASE_SIZES.len())];
+    if path.ends_with(DELTA_EXTENSION) {
+        let hash = blake3::hash(path.as_bytes());
+        DELTA_BASE_SIZES[usize::from(hash.as_bytes()[0]) % DELTA_BASE_SIZES.len()]
+    } else if path.ends_with(PHOTOGRAPH_EXTENSION) {
+        size.max(PHOTOGRAPH_BASE_SIZE)
+    } else {
+        size
+    }
+}
+
+/// Reserves the first size from that of `version` that its path has never had.
+pub fn reserve_version(recorder: &Recorder, mut version: Version) -> Version {
+    let mut checker = recorder.lock_checker();
+    while !checker.reserved.insert(version.clone()) || checker.written.contains(&version) {
+        version.1 += 1;
+    }
+    version
 }
 
 fn interrupt_servers(fleet: &Fleet, load: Load, is_finished: &AtomicBool) -> Result<()> {
@@ -426,23 +453,13 @@ impl<'a> Worker<'a> {
 
     /// Reserves a size that `path` has never had, and writes that version outside the working directory.
     fn stage_version(&mut self, path: String) -> Result<Version> {
-        let mut version = Version(path, BASE_SIZES[self.rng.random_range(0..BASE_SIZES.len())]);
-        if version.0.ends_with(DELTA_EXTENSION) {
-            let hash = blake3::hash(version.0.as_bytes());
-            version.1 = DELTA_BASE_SIZES[usize::from(hash.as_bytes()[0]) % DELTA_BASE_SIZES.len()];
-        } else if version.0.ends_with(PHOTOGRAPH_EXTENSION) {
-            version.1 = version.1.max(PHOTOGRAPH_BASE_SIZE);
-        }
-        self.stage_size(version)
+        let size = choose_size(&path, &mut self.rng);
+        self.stage_size(Version(path, size))
     }
 
     /// Like [`Self::stage_version`], with the first unused size from that of `version`.
-    fn stage_size(&mut self, mut version: Version) -> Result<Version> {
-        let mut checker = self.device.recorder.lock_checker();
-        while !checker.reserved.insert(version.clone()) || checker.written.contains(&version) {
-            version.1 += 1;
-        }
-        drop(checker);
+    fn stage_size(&mut self, version: Version) -> Result<Version> {
+        let version = reserve_version(self.device.recorder, version);
         let bytes = generate_content(&version);
         // A reused inode could show its earlier content after power loss.
         ignore_missing(fs::remove_file(

@@ -65,6 +65,8 @@ enum Scenario {
     Field,
     /// The same load with priorities, holds, requests and previews, and a purge in each period
     Transfers,
+    /// The load of `transfers` under daemons, with tablets that use their gateways
+    Gateway,
 }
 
 #[derive(Args)]
@@ -81,7 +83,7 @@ struct RunArguments {
     /// During the load, run `gannet-lying-relay` from beside this binary, which withholds and corrupts
     #[arg(long, conflicts_with = "bucket")]
     lying_relay: bool,
-    /// Upgrade one of --old-nodes before each period of `field` and `transfers`
+    /// Upgrade one of --old-nodes before each period of `field`, `transfers` and `gateway`
     #[arg(long)]
     upgrade: bool,
     /// Receives the records, and keeps the disks of fleets that failed
@@ -199,6 +201,7 @@ fn run_fleets(deployment: &Deployment, run: &RunArguments, first_seed: u64) -> R
         Scenario::Disks => scenario::run_faults,
         Scenario::Field => scenario::run_field_use,
         Scenario::Transfers => scenario::run_transfers,
+        Scenario::Gateway => scenario::run_gateways,
     };
     let run_job = || -> Result<()> {
         loop {

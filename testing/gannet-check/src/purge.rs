@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    content::{DELTA_EXTENSION, MARKER, find_files_with, list_files},
+    content::{DELTA_EXTENSION, MARKER, find_files_with, generate_content, list_files},
     device::Device,
     field::wait_until,
     fleet::Fleet,
@@ -20,7 +20,7 @@ const FILE_BYTES: usize = 1_200_000;
 const SAMPLE_BYTES: usize = 24;
 const SAMPLE_INTERVAL: usize = 200_000;
 
-/// Samples of the blocks of each file that was written to be purged.
+/// Samples of the blocks and of the cleartext of each file that was written to be purged.
 #[derive(Default)]
 pub struct Purges {
     samples: Vec<Vec<u8>>,
@@ -38,7 +38,8 @@ impl Purges {
         author.run_setup(&["compact", "--off"])?;
         let earlier_packs = read_packs(author)?;
         for _ in 0..2 {
-            write_large_file(fleet, author, &path, FILE_BYTES)?;
+            let bytes = generate_content(&write_large_file(fleet, author, &path, FILE_BYTES)?);
+            (self.samples).push(bytes[FILE_BYTES - SAMPLE_INTERVAL..][..SAMPLE_BYTES].to_vec());
             author.run_setup(&["commit"])?;
         }
         let mut samples = Vec::new();
@@ -76,7 +77,11 @@ impl Purges {
             (fleet.recorder).append_event(Event::PurgeScanned { node, matches })
         };
         for device in &fleet.devices {
-            record_scan(&device.name, find_files_with(&device.home, &self.samples)?)?;
+            let mut matches = find_files_with(&device.home, &self.samples)?;
+            for directory in [&device.directory, &device.directory.join(".gannet")] {
+                matches.extend(find_files_with(directory, &self.samples)?);
+            }
+            record_scan(&device.name, matches)?;
         }
         for node in [RELAY, MIRROR] {
             fleet.start_server(node, &[])?;

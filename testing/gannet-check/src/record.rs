@@ -94,6 +94,28 @@ pub enum Answer {
     History(String),
 }
 
+/// The bytes of an upload or a download.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Payload {
+    /// A file that does not merge.
+    File(Content),
+    /// The names of a table's rows, unless it is damaged.
+    Table(Option<Vec<String>>),
+}
+
+/// What a client has asked of a gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    /// `GET`, with the body of a complete answer that has status 200.
+    Download(Option<Payload>),
+    /// `PUT`. Unless `is_edited`, the gateway has sent or acknowledged those bytes before.
+    Upload { payload: Payload, is_edited: bool },
+    /// `DELETE`.
+    Deletion,
+}
+
 /// One line of the record.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -115,6 +137,31 @@ pub enum Event {
     },
     /// `version` is about to be passed to `apply`, on a path that only `node` writes.
     Apply { node: String, version: Version },
+    /// All of `payload`, or a deletion, is about to reach `node` from a client or the office, which has seen `replaced`.
+    ClientChange {
+        node: String,
+        payload: Option<Payload>,
+        replaced: Vec<Version>,
+    },
+    /// A request to the gateway of `node` ended. It has no `status` if the answer was absent or incomplete.
+    ClientResponse {
+        client: String,
+        node: String,
+        path: String,
+        request: Request,
+        status: Option<u16>,
+        outcome: Option<String>,
+        error: Option<String>,
+    },
+    /// Every client has uploaded all its files while no fault was injected.
+    ClientsFinished,
+    /// A working file has the new row `name`.
+    RowAdded { path: String, name: String },
+    /// The rows of each table in the directory of the converged `node`, unless that table is damaged.
+    TablesAudited {
+        node: String,
+        tables: BTreeMap<String, Option<Vec<String>>>,
+    },
     /// A command ended.
     Command {
         node: String,

@@ -11,6 +11,7 @@ use crate::{
     faults::{Fault, create_backups, inject_fault},
     field::{Phase, run_phase},
     fleet::Fleet,
+    gateway::{Clients, audit_tables},
     load::{Load, rewrite_truncated_edits, run_load},
     maintenance::{lose_machine, upgrade_node},
     purge::Purges,
@@ -131,10 +132,7 @@ pub fn run_transfers(
         };
         run_load(&fleet, load)?;
         if phase.uses_daemons() {
-            fleet.map_devices(|device| device.run_command(&["status"]))?;
-            fleet.kill_server(RELAY)?;
-            fleet.audit_relay()?;
-            fleet.start_server(RELAY, &[])?;
+            audit_running_relay(&fleet)?;
         }
         run_phase(&mut fleet, phase, &mut rng)?;
         fleet.uses_daemons = false;
@@ -145,6 +143,57 @@ pub fn run_transfers(
         recorder.ensure_no_violation()?;
     }
     Ok(())
+}
+
+/// Runs the load of [`run_transfers`] under daemons, while tablets download and upload through their gateways.
+pub fn run_gateways(
+    deployment: &Deployment,
+    recorder: &Recorder,
+    data_directory: &Path,
+    seed: u64,
+    step_count: usize,
+) -> Result<()> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut fleet = Fleet::open(deployment, recorder, data_directory)?;
+    fleet.relay_options = ["--release-grace", "1s"].map(String::from).into();
+    fleet.has_gateways = true;
+    let mut phases = [Phase::Daemons, Phase::DaemonRefill];
+    phases.shuffle(&mut rng);
+    let (mut clients, mut purges) = (Clients::pair(&fleet, &mut rng)?, Purges::default());
+    for phase in phases {
+        clients.write_files(&fleet)?;
+        let purged_path = purges.write_file(&fleet, &mut rng)?;
+        lose_machine(&fleet, &mut rng)?;
+        upgrade_node(&mut fleet, &mut rng)?;
+        fleet.uses_daemons = true;
+        let load = Load {
+            seed: rng.random(),
+            step_count,
+            has_signals: true,
+            is_field_use: true,
+            orders_transfers: true,
+            purged_path: Some(&purged_path),
+        };
+        clients.run_load(&fleet, load)?;
+        clients.finish_period(&fleet)?;
+        audit_running_relay(&fleet)?;
+        run_phase(&mut fleet, phase, &mut rng)?;
+        fleet.uses_daemons = false;
+        audit_tables(&fleet)?;
+        recorder.ensure_no_violation()?;
+        purges.complete_purge(&fleet, &purged_path)?;
+        fleet.audit_nodes()?;
+        recorder.ensure_no_violation()?;
+    }
+    Ok(())
+}
+
+/// Checks what the running daemons report as held against the restarted relay.
+fn audit_running_relay(fleet: &Fleet) -> Result<()> {
+    fleet.map_devices(|device| device.run_command(&["status"]))?;
+    fleet.kill_server(RELAY)?;
+    fleet.audit_relay()?;
+    fleet.start_server(RELAY, &[]).map(drop)
 }
 
 /// Audits what survived the last power loss, then runs the load until the process is killed.

@@ -387,3 +387,72 @@ fn command_may_fail_only_between_a_disk_error_and_the_next_power_loss() {
     record.extend([json!({"node_power_loss": {"node": "bob"}}), failure]);
     assert_eq!(list_failed_checks(record), [Check::NoManualStep]);
 }
+
+/// A tablet uploads a table with two rows twice and downloads it. Then the table is audited.
+fn build_gateway_record() -> Vec<Value> {
+    let payload = json!({"table": ["first", "second"]});
+    let build_response = |node: &str, request: Value, status: u16, outcome: Value| json!({"client_response": {"client": "tablet", "node": node, "path": "t.csv", "request": request, "status": status, "outcome": outcome}});
+    let build_upload = |is_edited| json!({"upload": {"payload": payload, "is_edited": is_edited}});
+    vec![
+        json!({"client_change": {"node": "alice", "payload": payload, "replaced": []}}),
+        build_response("alice", build_upload(true), 204, json!("committed")),
+        build_response("bob", build_upload(false), 204, json!("unchanged")),
+        build_response("carol", json!({"download": payload}), 200, Value::Null),
+        json!("clients_finished"),
+        json!({"tables_audited": {"node": "alice", "tables": {"t.csv": ["first"], "t.from-tablet.csv": ["first", "second"]}}}),
+    ]
+}
+
+#[test]
+fn altered_answer_of_a_gateway_fails_its_check() {
+    assert_eq!(list_failed_checks(build_gateway_record()), []);
+    let (status, rows) = ("/client_response/status", "/tables_audited/tables/t.csv");
+    let cases = [
+        (Check::Gateway, "alice", status, Value::Null),
+        (Check::Gateway, "alice", status, json!(409)),
+        (Check::Gateway, "carol", status, json!(500)),
+        (
+            Check::Gateway,
+            "bob",
+            "/client_response/outcome",
+            json!("committed"),
+        ),
+        (
+            Check::ValidContent,
+            "carol",
+            "/client_response/request/download/table",
+            Value::Null,
+        ),
+        (
+            Check::ValidContent,
+            "alice",
+            rows,
+            json!(["first", "first"]),
+        ),
+        (Check::ValidContent, "alice", rows, json!(["unwritten"])),
+        (
+            Check::NoLostEdit,
+            "alice",
+            "/tables_audited/tables",
+            json!({"t.csv": ["first"], "other.csv": ["second"]}),
+        ),
+    ];
+    for (expected, node, pointer, value) in cases {
+        let mut record = build_gateway_record();
+        *find_value(&mut record, node, pointer) = value;
+        assert_eq!(list_failed_checks(record), [expected], "{node} {pointer}");
+    }
+}
+
+#[test]
+fn acknowledged_upload_must_stay_in_the_history() {
+    for (status, expected) in [(Value::Null, vec![]), (json!(201), vec![Check::Saved])] {
+        let request =
+            json!({"upload": {"payload": {"file": {"valid": ["f.bin", 1]}}, "is_edited": true}});
+        let record = vec![
+            json!({"client_response": {"client": "tablet", "node": "bob", "path": "f.bin", "request": request, "status": status, "outcome": "committed"}}),
+            build_command("bob", &["log"], json!({"log": {}})),
+        ];
+        assert_eq!(list_failed_checks(record), expected);
+    }
+}

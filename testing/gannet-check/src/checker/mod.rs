@@ -1,12 +1,16 @@
 //! Checks a record against the promises. The result depends on the events alone.
 
 mod audits;
+mod gateway;
 mod removal;
 mod transfers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use self::removal::Removal;
+use self::{
+    gateway::{Exchange, GatewayState},
+    removal::Removal,
+};
 use crate::{
     content::strip_conflict_suffix,
     record::{Answer, Content, Event, Exit, MIRROR, OBSERVER, RELAY, Version},
@@ -39,6 +43,8 @@ pub enum Check {
     Hold,
     /// An approved purge erases the blocks everywhere, and they never return.
     Purge,
+    /// A gateway accepts each edit, changes nothing for an unedited upload, and gives only the documented statuses.
+    Gateway,
     /// P6: shown content is complete and belongs to its path.
     ValidContent,
     /// P7: a version leaves the directory only through an edit that saw it.
@@ -78,6 +84,8 @@ pub(crate) struct DeviceState {
     relay_generation: usize,
     is_damaged: bool,
     has_disk_error: bool,
+    /// Stays set, since a response can be recorded after the power loss that ends the error.
+    has_had_disk_error: bool,
     /// Whether the last `status` reported work that is not held.
     reports_not_held: bool,
     has_compacted: bool,
@@ -120,6 +128,7 @@ pub struct Checker {
     purged_paths: BTreeSet<String>,
     predecessors: BTreeMap<String, Vec<String>>,
     held: HeldState,
+    gateway: GatewayState,
     relay_generation: usize,
 }
 
@@ -163,7 +172,8 @@ impl Checker {
             }
             Event::DiskError { node } => {
                 self.add_count("disk error", 1);
-                self.get_device(node).has_disk_error = true;
+                let device = self.get_device(node);
+                (device.has_disk_error, device.has_had_disk_error) = (true, true);
             }
             Event::HoldAudited { node, versions } => self.check_hold(node, versions),
             Event::Purge { path } => self.add_purge(path),
@@ -204,6 +214,33 @@ impl Checker {
                 self.written.insert(version.clone());
                 self.get_device(node).applying = Some(version.clone());
             }
+            Event::ClientChange {
+                node,
+                payload,
+                replaced,
+            } => self.add_client_change(node, payload.as_ref(), replaced),
+            Event::ClientResponse {
+                client,
+                node,
+                path,
+                request,
+                status,
+                outcome,
+                error,
+            } => {
+                let exchange = Exchange {
+                    client,
+                    node,
+                    path,
+                    request,
+                    status: *status,
+                    outcome: outcome.as_deref(),
+                };
+                self.check_exchange(&exchange, error.as_deref());
+            }
+            Event::ClientsFinished => self.check_pending_uploads(),
+            Event::RowAdded { path, name } => self.add_saved_rows(path, std::slice::from_ref(name)),
+            Event::TablesAudited { node, tables } => self.check_tables(node, tables),
             Event::Command {
                 node,
                 arguments,

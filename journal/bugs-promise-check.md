@@ -109,7 +109,7 @@ and did not tell the engine. It now does, and the newest link to that remote lis
 ### The row that only the newer devices had
 
 The fleet's logs were gone, and 7 more fleets and 720 short rounds with two devices of 0.2.0 did not repeat it. So the cause is inferred from a scenario that gives the same
-three observations every time, `testing/gannet-check/site/dropped_copy.py`:
+three observations every time, whose script ended with the support of 0.2.0:
 
 1. A device of 0.2.0 has its own version as a conflict copy, and its user appends a row to the plain file.
 2. Before the commit, a third version arrives with as many values as the copy and the saved file. Release 0.2.0 takes the three for a rewritten state file, and supersedes the copy.

@@ -27,22 +27,9 @@ class Site:
         self.record = Record(f"{self.directory}.jsonl")
         self.workload = Workload(self.record)
         self.relays, self.devices, self.backup, self.purged = [], [], None, []
-        # Releases before 0.3.0 do not merge.
-        can_all_merge = not options.old_devices or (
-            subprocess.check_output([options.old_gannet, "--version"]).split()[1]
-            >= b"0.3"
-        )
-        if not can_all_merge:
-            self.workload.conflict_paths.update([TABLE, LAYER])
-        self.allows_corrections = can_all_merge and not (
+        self.allows_corrections = not (
             options.purge_shared and options.accept_purge_conflicts
         )
-        # Release 0.2.0 cannot read the delta of a workbook.
-        self.private_names = [
-            name
-            for name in PRIVATE_SIZES
-            if not (options.old_devices and name.endswith(".xlsx"))
-        ]
 
     def create_device(self, name, is_old=False):
         return Device(
@@ -112,18 +99,16 @@ class Site:
         is_stopped = threading.Event()
 
         def edit_files(device, rng):
-            # Release 0.2.0 puts other devices' versions under the plain name, so a row may be in a copy.
-            is_forward_only = device.executable == self.options.gannet
             try:
                 while not is_stopped.wait(rng.expovariate(3)):
-                    name = rng.choice([TABLE, TABLE, LAYER, LAYER, *self.private_names])
+                    name = rng.choice([TABLE, TABLE, LAYER, LAYER, *PRIVATE_SIZES])
                     if name in PRIVATE_SIZES:
                         self.workload.edit_private_file(device, name, rng)
                     else:
                         self.workload.edit_shared_file(
                             device, name, rng, self.allows_corrections
                         )
-                    self.workload.observe_directory(device, is_forward_only)
+                    self.workload.observe_directory(device)
             except (OSError, sqlite3.Error) as error:
                 self.record.report_violation(
                     "ValidContent", f"the user of {device.name} got {error!r}"
@@ -254,12 +239,10 @@ class Site:
 
         The report is its status, or the `complete` event of its restarted daemon."""
         device, uses_event = self.rng.choice(self.devices), self.rng.random() < 0.5
-        # In release 0.2.0 the event does not wait for uncommitted changes.
-        uses_event &= device.executable == self.options.gannet
         with self.run_load([other for other in self.devices if other is not device]):
             if uses_event:
                 device.kill_process()
-            for name in self.private_names:
+            for name in PRIVATE_SIZES:
                 self.workload.edit_private_file(device, name, self.rng)
             log_offset, deadline = (
                 os.path.getsize(device.log_path),
@@ -285,7 +268,7 @@ class Site:
         else:
             self.relays[0].start_process()
         shown = self.workload.read_latest_versions(self.clone_from_relay())
-        for path in (f"{device.name}-{name}" for name in self.private_names):
+        for path in (f"{device.name}-{name}" for name in PRIVATE_SIZES):
             if shown.get(path) != (expected := len(self.workload.versions[path]) - 1):
                 self.record.report_violation(
                     "Held",
@@ -345,12 +328,12 @@ class Site:
             subprocess.run(
                 ["sed", "-i", "2d", f"{self.devices[1].files}/{TABLE}"], check=True
             )
-            self.workload.observe_directory(self.devices[1], True)
+            self.workload.observe_directory(self.devices[1])
         if self.options.plant == "ValidContent":
             os.truncate(
                 f"{self.devices[1].files}/{next(iter(self.workload.versions))}", 100
             )
-            self.workload.observe_directory(self.devices[1], True)
+            self.workload.observe_directory(self.devices[1])
         if self.options.plant == "DaemonConvergence":
             for device in self.devices[:2]:
                 device.kill_process()
@@ -371,7 +354,7 @@ class Site:
         clone = self.clone_from_relay()
         if missing := self.workload.list_missing(clone):
             self.record.report_violation("NoLostEdit", f"a clone lacks {missing[:5]}")
-        for device in [clone, *self.devices[: 4 - self.options.old_devices]]:
+        for device in [clone, *self.devices]:
             for path, operation in self.purged:
                 self.record.add_count("Purge")
                 if device.run_command("cat", path, "--at", operation).returncode == 0:

@@ -186,7 +186,7 @@ class Workload:
                     )
         return shown
 
-    def observe_directory(self, device, checks_rows):
+    def observe_directory(self, device):
         """Checks that each file is a whole version, and contains what `device` showed before."""
         self.record.add_count("observation")
         versions = self.read_private_versions(device)
@@ -201,7 +201,7 @@ class Workload:
                     f"{device.name} shows {path} at {version} after {previous}",
                 )
             self.shown[device.name, path] = version
-        for name in self.rows if checks_rows else []:
+        for name in self.rows:
             pairs = read_rows(f"{device.files}/{name}")
             rows = dict(pairs)
             invalid = [

@@ -1,7 +1,7 @@
 # Where the time goes
 
 `workloads/field-season.toml` at full size, one run, at commit **`a7d9e747`**: release 0.4.0 with only the generator, the link profiles and the time accounting added.
-Later gains are measured against it. `docs/fleet-benchmark.md` has the commands.
+Later gains are measured against it, as in [the second run](where-the-time-goes-second-run.md). `docs/fleet-benchmark.md` has the commands.
 
 **57% of the storm's 12,217 syncs meet the goal** of 1.5 work floors plus 100 ms, which is meant for 99%. In first windows it is 46%.
 Media takes 1.21 floors at the median and 9.1 at p99, against goals of 1.15 and 1.5. The relay is not the limit. In order of size:
@@ -175,8 +175,3 @@ The likely cause is that a merge asks for further versions once media requests a
 - One slow host cost 4 minutes of setup and 4 of verification, a sixth of the price. Choose time 0 without it, and merge with `--max-lost-hosts`.
 - All hosts had pushed 304 s after the end, so `--push-seconds 360` is enough.
 - The relay's network is the limit on media. The whole 34 GB needs that much space for blocks, and about 80 MB/s out at the peak.
-
-## The second question for many machines
-
-Sealed packs, the order of bytes, shared flushes, the agreed leader and the relay's new scheduler have only run with 122 daemons on one disk, where that disk hides the rest.
-At full size, what do they gain, what is the largest cause now, and does the fleet still converge? The run uses the same hosts and command as the first.

@@ -41,12 +41,28 @@ impl PlanSize {
 impl Plan {
     /// Returns the connecting sites of each of `host_count` hosts, ascending.
     ///
-    /// Hosts get equally many sites of each group. The larger ones go to the hosts that store least, since a run
-    /// waits for its slowest setup.
+    /// All devices of a site with a LAN compute at once, so `lan_host_count` can put them on hosts with more cores.
+    /// It has no effect unless it leaves a host for the others.
     pub fn assign_sites(&self, host_count: usize) -> Vec<Vec<usize>> {
         let connecting = (0..self.sites.len())
             .filter(|&index| self.is_connecting(self.sites[index].devices.start));
-        let mut sites = Vec::from_iter(connecting.map(|index| {
+        let lan_host_count = self.workload.lan_host_count;
+        if !(1..host_count).contains(&lan_host_count) {
+            return self.spread_sites(connecting.collect(), host_count);
+        }
+        let (lan_sites, other_sites) = connecting.partition(|&index| {
+            let group = &self.workload.groups[self.sites[index].group_index];
+            group.site_lan && group.arrival_s.1 <= self.workload.run_duration_s
+        });
+        let mut hosts = self.spread_sites(lan_sites, lan_host_count);
+        hosts.extend(self.spread_sites(other_sites, host_count - lan_host_count));
+        hosts
+    }
+
+    /// Hosts get equally many sites of each group. The larger ones go to the hosts that store least, since a run
+    /// waits for its slowest setup.
+    fn spread_sites(&self, site_indexes: Vec<usize>, host_count: usize) -> Vec<Vec<usize>> {
+        let mut sites = Vec::from_iter(site_indexes.into_iter().map(|index| {
             let disk_bytes = self.measure_sites([index]).estimate_disk_bytes();
             (self.sites[index].group_index, Reverse(disk_bytes), index)
         }));
@@ -121,5 +137,16 @@ mod tests {
             .into_iter()
             .map(|sites| plan.measure_sites(sites).estimate_disk_bytes());
         assert!(sizes.clone().max().unwrap() * 100 < sizes.min().unwrap() * 105);
+    }
+
+    #[test]
+    fn lan_hosts_run_exactly_the_sites_with_a_lan() {
+        let text = "lan_host_count = 2\n[[group]]\ndevice_count = 9\n\
+            [[group]]\ndevice_count = 16\nsite_size = 4\nsite_lan = true";
+        let plan = Plan::new(Workload::parse(text, &[]).unwrap());
+        let groups = (plan.assign_sites(5).into_iter())
+            .map(|sites| Vec::from_iter(sites.iter().map(|&index| plan.sites[index].group_index)));
+        let expected = [&[1, 1][..], &[1, 1], &[0, 0, 0], &[0, 0, 0], &[0, 0, 0]];
+        assert_eq!(Vec::from_iter(groups), expected);
     }
 }

@@ -63,6 +63,8 @@ pub struct Workload {
     pub run_duration_s: f64,
     /// Cores reserved for the relay.
     pub relay_core_count: usize,
+    /// The first hosts of a fleet, which then run only the sites with a LAN whose arrivals end within the run.
+    pub lan_host_count: usize,
     /// Relay memory limit, page cache included.
     pub relay_memory_mib: u64,
     /// Capacity of the relay's link in each direction.
@@ -316,6 +318,7 @@ impl Default for Workload {
             scale: 1.0,
             run_duration_s: 60.0,
             relay_core_count: 8,
+            lan_host_count: 0,
             relay_memory_mib: 16_384,
             relay_bandwidth_kbit_s: 2_000_000.0,
             repository_count: 10,

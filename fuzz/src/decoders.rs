@@ -106,11 +106,7 @@ pub fn fuzz_site(input: &[u8]) {
     };
     assert_eq!(Message::decode(message.encode()).as_ref(), Ok(&message));
     let mut site = Scheduler::new(PeerKey([1; 32]));
-    let ids = [
-        (2, RemoteKind::Neighbor),
-        (0, RemoteKind::Relay),
-    ]
-    .map(|(byte, kind)| {
+    let ids = [(2, RemoteKind::Neighbor), (0, RemoteKind::Relay)].map(|(byte, kind)| {
         site.add_remote(
             PeerKey([byte; 32]),
             [RepositoryId::ZERO],

@@ -1,7 +1,6 @@
 //! Which content a narrow link carries first.
-//!
-//! The ignored tests are measurements. `GANNET_MEASURED_DEVICE` and `GANNET_MEASURED_RELAY` name other builds to run:
-//! `cargo test --release -p gannet-cli --test process links::order -- --ignored --nocapture`
+
+mod measurements;
 
 use std::{
     env,
@@ -25,11 +24,16 @@ struct Camp {
     link: LinkId,
     _relay: Process,
     emulator: Emulator,
-    _environment: Environment,
+    environment: Environment,
 }
 
 fn get_executable(variable: &str) -> &'static str {
     env::var(variable).map_or(EXECUTABLE, |path| path.leak())
+}
+
+/// Returns the seed of the files and the links.
+fn get_seed() -> u64 {
+    env::var("GANNET_MEASURED_SEED").map_or(0, |seed| seed.parse().unwrap())
 }
 
 /// Returns the seconds until `condition` held, or infinity.
@@ -47,8 +51,9 @@ fn measure_seconds(mut condition: impl FnMut() -> bool) -> f64 {
 /// Writes files of 0.5 to 1.5 times `mean_bytes`.
 fn write_photographs(device: &Device, count: usize, mean_bytes: usize) {
     for index in 0..count {
-        let length = mean_bytes / 2 + index * 7919 % 1000 * (mean_bytes / 1000);
-        let content = generate_bytes(1000 + index as u64, length);
+        let number = index + get_seed() as usize;
+        let length = mean_bytes / 2 + number * 7919 % 1000 * (mean_bytes / 1000);
+        let content = generate_bytes(1000 + number as u64, length);
         device.write_file(&format!("photos/IMG_{index:04}.JPG"), content);
     }
 }
@@ -64,12 +69,16 @@ fn has_file(device: &Device, path: &str) -> bool {
 impl Camp {
     /// Returns `None` where a namespace is not permitted.
     fn start(parameters: LinkParameters, profile: LinkProfile) -> Option<Self> {
+        Self::start_seeded(parameters, profile, get_seed())
+    }
+
+    fn start_seeded(parameters: LinkParameters, profile: LinkProfile, seed: u64) -> Option<Self> {
         let (environment, emulator) = (
             Environment::new(),
             Emulator::start(&EmulatorConfig::default()).unwrap(),
         );
         emulator.check_test_support().then_some(())?;
-        let link = emulator.add_profiled_link(parameters, profile);
+        let link = emulator.add_seeded_link(parameters, profile, Some(seed));
         let relay_link = emulator.add_link(LinkParameters::for_relay(1_000_000));
         let mut relay = Process::spawn(
             Command::new(get_executable("GANNET_MEASURED_RELAY"))
@@ -93,7 +102,7 @@ impl Camp {
             ..environment.create_device(name)
         });
         let created = office.run_json(&["init", "--relay", &url]);
-        office.add_member(&hut, "writer");
+        office.add_member(&hut, "admin");
         office.run_ok(&["sync"]);
         let direct_address = format!("127.0.0.1:{port}");
         let repository_url = created["url"].as_str().unwrap();
@@ -108,13 +117,8 @@ impl Camp {
             link,
             _relay: relay,
             emulator,
-            _environment: environment,
+            environment,
         })
-    }
-
-    fn start_with_profile(name: &str) -> Self {
-        let profile: LinkProfile = name.parse().unwrap();
-        Self::start(profile.get_reference_parameters(), profile).unwrap()
     }
 
     fn start_daemons(&self) -> [Process; 2] {
@@ -229,7 +233,10 @@ fn transfer_previews(camp: &Camp, is_upload: bool, count: u64, width: u16) -> (f
     let [author, receiver] = camp.get_ends(is_upload);
     let (mut paths, mut total_bytes) = (Vec::new(), 0);
     for index in 0..count {
-        let photograph = generate_photograph(index, width + (index * 37 % 100) as u16);
+        let photograph = generate_photograph(
+            index + get_seed(),
+            width + ((index + get_seed()) * 37 % 100) as u16,
+        );
         total_bytes += photograph.len() as u64;
         author.write_file(paths.push_mut(format!("photos/{index}.jpg")), photograph);
     }
@@ -266,78 +273,4 @@ fn previews_arrive_before_the_photographs() {
             "{byte_count} of {total_bytes} bytes"
         );
     }
-}
-
-#[test]
-#[ignore = "a measurement"]
-fn measure_previews() {
-    for is_upload in [true, false] {
-        let camp = Camp::start(create_link(600, [700; 2]), LinkProfile::default()).unwrap();
-        let (seconds, byte_count, total_bytes) = transfer_previews(&camp, is_upload, 365, 1100);
-        println!(
-            "previews, upload {is_upload}: {seconds:.1} s, {byte_count} of {total_bytes} bytes"
-        );
-    }
-}
-
-#[test]
-#[ignore = "a measurement"]
-fn measure_save_during_photographs() {
-    let measure_case = |name: &str, is_upload, photograph_count| {
-        let camp = Camp::start_with_profile(name);
-        let [author, receiver] = camp.get_ends(is_upload);
-        write_photographs(author, photograph_count, 2_700_000);
-        author.run_ok(&[if is_upload { "commit" } else { "sync" }]);
-        let _daemons = camp.start_daemons();
-        let seconds = [1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12].map(|index| {
-            sleep(Duration::from_secs(if index == 1 { 13 } else { 4 }));
-            let path = format!("notes-{index}.docx");
-            author.write_file(&path, generate_bytes(index, 200_000));
-            measure_seconds(|| has_file(receiver, &path))
-        });
-        let mean = seconds.iter().sum::<f64>() / seconds.len() as f64;
-        println!(
-            "{name}, upload {is_upload}, {photograph_count} photographs: mean {mean:.1} of {seconds:.1?} s"
-        );
-    };
-    std::thread::scope(|scope| {
-        for name in ["vsat_steady", "certus"] {
-            for (is_upload, count) in [(true, 0), (true, 24), (false, 0), (false, 24)] {
-                scope.spawn(move || measure_case(name, is_upload, count));
-            }
-        }
-    });
-}
-
-#[test]
-#[ignore = "a measurement"]
-fn measure_report_behind_photographs() {
-    let measure_case = |is_upload: bool, is_late: bool| {
-        let camp = Camp::start(create_link(600, [700; 2]), LinkProfile::default()).unwrap();
-        let [author, receiver] = camp.get_ends(is_upload);
-        let write_report = || author.write_file("report.pdf", generate_bytes(1, 4_500_000));
-        write_photographs(author, 365, 300_000);
-        if !is_late {
-            write_report();
-        }
-        author.run_ok(&[if is_upload { "commit" } else { "sync" }]);
-        let _daemons = camp.start_daemons();
-        if is_late {
-            sleep(Duration::from_secs(15));
-            write_report();
-        }
-        let seconds = measure_seconds(|| has_file(receiver, "report.pdf"));
-        let (count, counters) = (
-            count_photographs(receiver),
-            camp.emulator.get_counters(camp.link),
-        );
-        println!(
-            "report, upload {is_upload}, late {is_late}: {seconds:.1} s, after {count} photographs; {counters:?}"
-        );
-    };
-    std::thread::scope(|scope| {
-        for (is_upload, is_late) in [(true, false), (true, true), (false, false), (false, true)] {
-            scope.spawn(move || measure_case(is_upload, is_late));
-        }
-    });
 }

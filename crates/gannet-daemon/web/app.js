@@ -12,6 +12,7 @@ import { Overview } from "./overview.js";
 import { RepositoryStatus } from "./problems.js";
 import { Settings } from "./settings.js";
 import { CreateRepository, JoinRepository } from "./setup.js";
+import { Tablets } from "./tablets.js";
 import { Transfers } from "./transfers.js";
 import { useLayoutEffect, useRef, useState } from "./vendor/hooks.js";
 import { Fragment, h, render } from "./vendor/preact.js";
@@ -25,6 +26,7 @@ const REPOSITORY_SCREENS = [
   ["history", "History", HistoryScreen],
   ["conflicts", "Conflicts", Conflicts],
   ["members", "Members", Members],
+  ["tablets", "Tablets", Tablets],
   ["settings", "Settings", Settings],
 ];
 /** @type {Map<string | null, import("preact").FunctionComponent<{status: DeviceStatus, route: URLSearchParams}>>} */

@@ -7,6 +7,8 @@ import { Fragment, h } from "./vendor/preact.js";
 
 /** @typedef {{text: string, label: string, resolve: (isConfirmed: boolean) => void}} Question */
 
+const QR_MARGIN = 4;
+
 /** The state setters of the one `Overlays` component. */
 const overlays = {
   setQuestion: (/** @type {Question | null} */ _) => {},
@@ -203,6 +205,25 @@ export function Row({ title, detail, children }) {
       detail && h("small", null, escapeText(detail)),
     ),
     children && h("div", { class: "actions" }, children),
+  );
+}
+
+/** @param {{modules: number[]}} properties The rows of a link's code, with 1 for dark. It may be empty. */
+export function QrCode({ modules }) {
+  const width = Math.sqrt(modules.length);
+  const squares = modules.map((isDark, index) =>
+    isDark ? `M${(index % width) + QR_MARGIN} ${Math.floor(index / width) + QR_MARGIN}h1v1h-1z` : "",
+  );
+  if (width === 0) return null;
+  return h(
+    "svg",
+    {
+      class: "qr-code",
+      role: "img",
+      "aria-label": "The link as a QR code",
+      viewBox: `0 0 ${width + 2 * QR_MARGIN} ${width + 2 * QR_MARGIN}`,
+    },
+    h("path", { d: squares.join("") }),
   );
 }
 

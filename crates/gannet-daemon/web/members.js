@@ -1,7 +1,17 @@
 // Members, invitations, and links to the user's other devices.
 
 import { runAction, useQuery } from "./api.js";
-import { ActionButton, askConfirmation, DirectoryField, Field, Form, Pager, Placeholder, Row } from "./controls.js";
+import {
+  ActionButton,
+  askConfirmation,
+  DirectoryField,
+  Field,
+  Form,
+  Pager,
+  Placeholder,
+  QrCode,
+  Row,
+} from "./controls.js";
 import { formatCount, formatList, formatTime } from "./format.js";
 import { useState } from "./vendor/hooks.js";
 import { Fragment, h } from "./vendor/preact.js";
@@ -9,7 +19,6 @@ import { isRemoved } from "./verdict.js";
 
 const MEMBERS_PER_PAGE = 100;
 const SECONDS_PER_DAY = 86400;
-const QR_MARGIN = 4;
 const CUTOFF_WARNING = "Its work that has not reached this device yet will be excluded.";
 const ENDING_INVITATIONS = "These open invitations stop working";
 const ROLES = ["reader", "writer", "admin"];
@@ -240,10 +249,6 @@ async function removeMember(name, parameters) {
 
 /** @param {{invitation: Invitation}} properties */
 function InvitationCard({ invitation: { link, modules, lifetime_seconds } }) {
-  const width = Math.sqrt(modules.length);
-  const squares = modules.map((isDark, index) =>
-    isDark ? `M${(index % width) + QR_MARGIN} ${Math.floor(index / width) + QR_MARGIN}h1v1h-1z` : "",
-  );
   return h(
     Fragment,
     null,
@@ -267,16 +272,6 @@ function InvitationCard({ invitation: { link, modules, lifetime_seconds } }) {
         task: () => navigator.clipboard.writeText(link).then(() => "Copied."),
       }),
     ),
-    width > 0 &&
-      h(
-        "svg",
-        {
-          class: "qr-code",
-          role: "img",
-          "aria-label": "The link as a QR code",
-          viewBox: `0 0 ${width + 2 * QR_MARGIN} ${width + 2 * QR_MARGIN}`,
-        },
-        h("path", { d: squares.join("") }),
-      ),
+    h(QrCode, { modules }),
   );
 }

@@ -217,6 +217,16 @@ interface Queries {
   departure: { has_other_member: boolean; has_other_admin: boolean; absent_count: number };
   directories: { parent: string | null; children: { name: string; path: string }[] };
   files: Listing;
+  gateway: {
+    endpoints: { url: string }[];
+    clients: {
+      name: string;
+      read_only: boolean;
+      time: number;
+      repositories: string[];
+      notices: { time: number; text: string }[];
+    }[];
+  };
   history: Paged & { operations: Operation[] };
   members: {
     members: Member[];
@@ -256,11 +266,17 @@ interface Actions {
   join: { repository_count: number; repository_ids: string[]; member_name: string | null };
   "keep-excluded-work": string[] | null;
   leave: null;
+  "pair-client": {
+    user: string;
+    password: string;
+    addresses: { url: string; link: string; modules: number[]; fingerprint: string | null }[];
+  };
   pause: null;
   pin: null;
   recover: Actions["join"];
   "recreate-directory": null;
   relocate: null;
+  "remove-client": null;
   "remove-member": {
     repositories: string[];
     skipped: string[];
@@ -273,6 +289,7 @@ interface Actions {
   resolve: RowConflict[] | null;
   restore: { file_count: number; remarks: string[]; remark_count: number; earlier_count: number };
   "revoke-invitation": null;
+  "set-gateway": null;
   "set-limits": null;
   "set-priority": null;
   tag: null;

@@ -8,7 +8,7 @@ use hyper::{
     http::request::Parts,
 };
 
-use crate::failure::{build_response, build_text_response};
+use crate::failure::{Failure, build_response, build_text_response};
 
 const DOCUMENT: &str = include_str!("../web/index.html");
 const HTML_TYPE: &str = "text/html; charset=utf-8";
@@ -43,10 +43,17 @@ pub(crate) fn build_page(head: &Parts) -> Response<Body> {
     response
 }
 
-/// Answers the request with which the page stores the credentials of a pairing link. They are valid.
-pub(crate) fn start_session(head: &Parts, uses_tls: bool) -> Option<Response<Body>> {
+/// Answers the request with which the page stores the credentials of a pairing link.
+pub(crate) fn start_session(
+    head: &Parts,
+    is_authenticated: bool,
+    uses_tls: bool,
+) -> Result<Response<Body>, Failure> {
+    // With 401 the browser would ask for a password.
+    let refuse = || Failure::new(StatusCode::FORBIDDEN, "The link is not valid.");
     let basic = (head.headers.typed_get::<Authorization<Basic>>())
-        .filter(|_| head.method == Method::POST && head.uri.path() == "/session")?;
+        .filter(|_| is_authenticated)
+        .ok_or_else(refuse)?;
     let cookie = format!(
         "{COOKIE_NAME}={}:{}; Path=/dav; Max-Age=34560000; HttpOnly; SameSite=Strict{}",
         basic.username(),
@@ -54,8 +61,11 @@ pub(crate) fn start_session(head: &Parts, uses_tls: bool) -> Option<Response<Bod
         if uses_tls { "; Secure" } else { "" }
     );
     let mut response = build_text_response(StatusCode::OK, "Signed in.");
-    (response.headers_mut()).insert(header::SET_COOKIE, HeaderValue::try_from(cookie).ok()?);
-    Some(response)
+    (response.headers_mut()).insert(
+        header::SET_COOKIE,
+        HeaderValue::try_from(cookie).map_err(|_| refuse())?,
+    );
+    Ok(response)
 }
 
 /// Returns the user name and the password that [`start_session`] stored.

@@ -10,7 +10,7 @@ use std::{
 use gannet::{
     Repository, RepositoryId, TreePath,
     content::Digest,
-    editor::{Editor, EditorFile, FileReader},
+    editor::{Editor, EditorActivity, EditorFile, FileReader},
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -36,6 +36,7 @@ type UsedValues<K, T> = Mutex<HashMap<K, (Arc<T>, Instant)>>;
 pub(crate) struct Cache {
     /// There is at most one for each client and repository, so that its changes take turns.
     editors: UsedValues<(u64, RepositoryId), Editor>,
+    activities: Mutex<HashMap<(u64, RepositoryId), Arc<EditorActivity>>>,
     readers: UsedValues<(RepositoryId, Digest), FileReader>,
     unsettled_uploads: Mutex<HashMap<ClientPath, UnsettledUpload>>,
     use_notifier: Notify,
@@ -59,7 +60,8 @@ impl Cache {
         let slot = match editors.entry((client.id, repository.get_id())) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let editor = Editor::open(repository, client.id, &client.name)?;
+                let activity = (self.activities.lock().entry(*entry.key()).or_default()).clone();
+                let editor = Editor::open(repository, client.id, &client.name, activity)?;
                 entry.insert((Arc::new(editor), Instant::now()))
             }
         };

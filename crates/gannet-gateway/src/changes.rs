@@ -7,7 +7,7 @@ use dav_server::body::Body;
 use gannet::{
     TreePath,
     content::Digest,
-    editor::{Node, SaveOutcome, Transfer, Upload, check_name},
+    editor::{DigestPrefix, Node, SaveOutcome, Transfer, Upload, check_name},
 };
 use headers::{ContentLength, HeaderMapExt};
 use hyper::{
@@ -19,7 +19,7 @@ use tokio::task::block_in_place;
 
 use crate::{
     failure::{Failure, build_text_response},
-    filesystem::{Exchange, Spool},
+    filesystem::{Exchange, Spool, format_tag},
     handler::Handler,
     location::{Access, Location},
 };
@@ -30,7 +30,7 @@ const OUTCOME_HEADER: &str = "gannet-outcome";
 /// A change of the path of a request.
 pub(crate) enum Change {
     Upload {
-        base_digest: Option<Digest>,
+        base_digest: Option<DigestPrefix>,
     },
     Deletion,
     NewDirectory,
@@ -90,15 +90,6 @@ impl Change {
                 cache.add_unsettled_upload(access.to_client_path(path), true);
                 prepare_upload(&head.headers, access, exchange)?
             }
-            // rclone deletes the file after an upload that failed, or after which the file has another size.
-            ("DELETE", Some(path), Some(Node::File(_)))
-                if cache.has_unsettled_upload(&access.to_client_path(path)) =>
-            {
-                let message = format!(
-                    "{path:?} is not what this client last uploaded; download it before you delete it."
-                );
-                return Err(Failure::new(StatusCode::CONFLICT, message));
-            }
             ("DELETE", ..)
                 if head.headers.get("depth").is_some_and(|depth| depth == "0")
                     && matches!(exchange.node, Some(Node::Directory)) =>
@@ -137,6 +128,16 @@ impl Change {
         match self {
             Self::Nothing => return Ok(response),
             Self::Reservation => block_in_place(|| editor.reserve_name(path))?,
+            // rclone deletes the file after an upload that failed, or after which the file has another size.
+            Self::Deletion
+                if matches!(&exchange.node, Some(Node::File(file)) if !file.is_private())
+                    && (handler.cache).has_unsettled_upload(&access.to_client_path(path)) =>
+            {
+                let message = format!(
+                    "{path:?} is not what this client last uploaded; download it before you delete it."
+                );
+                return Err(Failure::new(StatusCode::CONFLICT, message));
+            }
             Self::Deletion => block_in_place(|| editor.delete_path(path))?,
             Self::NewDirectory => block_in_place(|| editor.create_directory(path))?,
             Self::Transfer(target, transfer) => {
@@ -153,7 +154,7 @@ impl Change {
                     block_in_place(|| save_upload(exchange, (access, path), base_digest))?;
                 response = describe_outcome(access, &outcome, response);
                 // The tag of a merged file would tell the client that it has the merge.
-                let tag = HeaderValue::try_from(format!("\"{}\"", HEXLOWER.encode(&digest)));
+                let tag = HeaderValue::try_from(format!("\"{}\"", format_tag(&digest)));
                 (response.headers_mut()).insert(header::ETAG, tag.expect("it is ASCII"));
                 response.headers_mut().remove(header::LAST_MODIFIED);
             }
@@ -177,7 +178,7 @@ fn prepare_upload(
     if let Some(ContentLength(size)) = headers.typed_get() {
         exchange.handler.check_upload_limit(size)?;
         // The spool and the blocks are on the disk at once.
-        check_space(access, size.saturating_add(size / 2))?;
+        access.editor.check_space(size.saturating_mul(2))?;
     }
     *exchange.spool.lock() = Some(Spool {
         file: access.editor.create_spool_file()?,
@@ -193,10 +194,10 @@ fn prepare_upload(
 fn save_upload(
     exchange: &Exchange,
     (access, path): (&Access, &TreePath),
-    base_digest: Option<Digest>,
+    base_digest: Option<DigestPrefix>,
 ) -> Result<(SaveOutcome, Digest), Failure> {
     let spool = (exchange.spool.lock().take()).expect("`prepare_upload` has created it");
-    check_space(access, spool.size)?;
+    access.editor.check_space(spool.size)?;
     let mut upload = Upload::new(spool.file)?;
     let modified = (spool.modified).and_then(|time| {
         time.duration_since(UNIX_EPOCH)
@@ -207,20 +208,13 @@ fn save_upload(
     });
     (upload.mtime_ns, upload.base_digest) = (modified.unwrap_or(upload.mtime_ns), base_digest);
     let digest = upload.get_digest();
-    let outcome = access.editor.save_file(path, upload)?;
+    let outcome = access.editor.save_file(path, upload, exchange.start_time)?;
     let (cache, key) = (&exchange.handler.cache, access.to_client_path(path));
     match access.editor.find_node(path) {
         Ok(Some(Node::File(file))) if file.digest == digest => cache.remove_unsettled_upload(&key),
         _ => cache.add_unsettled_upload(key, false),
     }
     Ok((outcome, digest))
-}
-
-fn check_space(access: &Access, size: u64) -> Result<(), Failure> {
-    match (access.repository.manage_files()).has_space_for_files(1, size)? {
-        true => Ok(()),
-        false => Err(std::io::Error::from(std::io::ErrorKind::StorageFull).into()),
-    }
 }
 
 fn resolve_destination(

@@ -15,7 +15,6 @@ use crate::{
 };
 
 const FILE_NAME: &str = "clients.json";
-const MAX_NAME_LENGTH: usize = 40;
 /// 80 bits resist guessing without a limit on attempts, and are 16 characters to type.
 const PASSWORD_BYTES: usize = 10;
 
@@ -84,8 +83,7 @@ impl<'a> Clients<'a> {
 
     pub fn add_client(&self, options: &ClientOptions) -> Result<Pairing, GatewayError> {
         let name = options.name.to_owned();
-        let is_valid = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
-        if !(1..=MAX_NAME_LENGTH).contains(&name.len()) || !name.bytes().all(is_valid) {
+        if !gannet::editor::is_valid_name(&name) {
             return Err(GatewayError::InvalidName { name });
         }
         let _lock = lock_directory(self.0)?;
@@ -129,7 +127,8 @@ impl<'a> Clients<'a> {
         let mut notices = Vec::new();
         for shared in client.repositories.iter().filter(|_| !client.is_read_only) {
             if let Some(repository) = shared.find_repository(self.0)? {
-                let editor = Editor::open(&repository, client.id, &client.name)?;
+                let editor =
+                    Editor::open(&repository, client.id, &client.name, Default::default())?;
                 notices.extend(
                     editor
                         .list_notices()?

@@ -100,7 +100,9 @@ impl From<EditorError> for Failure {
     fn from(error: EditorError) -> Self {
         match error {
             EditorError::Workdir(error) => error.into(),
-            EditorError::ReservedName { .. } => Self::new(StatusCode::FORBIDDEN, error.to_string()),
+            EditorError::ReservedName { .. }
+            | EditorError::MassDeletion
+            | EditorError::Secret { .. } => Self::new(StatusCode::FORBIDDEN, error.to_string()),
             error => Self::new(StatusCode::CONFLICT, error.to_string()),
         }
     }

@@ -1,12 +1,12 @@
-//! What `dav-server` sees of the repositories during one request. Its changes succeed and have no effect.
+//! What `dav-server` sees of the repositories during one request. Its changes of files succeed and have no effect.
 
 use std::{
-    collections::BTreeMap,
     fmt,
     future::ready,
     io::{SeekFrom, Write},
+    pin::Pin,
     sync::Arc,
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
 use bytes::{Buf, Bytes};
@@ -14,21 +14,30 @@ use data_encoding::HEXLOWER;
 use dav_server::{
     davpath::DavPath,
     fs::{
-        DavDirEntry, DavFile, DavFileSystem, DavMetaData, FsError, FsFuture, FsResult, FsStream,
-        OpenOptions, ReadDirMeta,
+        DavDirEntry, DavFile, DavFileSystem, DavMetaData, DavProp, FsError, FsFuture, FsResult,
+        FsStream, OpenOptions, ReadDirMeta,
     },
 };
-use gannet::editor::{EditorFile, FileReader, Node};
+use gannet::content::Digest;
+use gannet::editor::{DigestPrefix, EditorFile, FileReader, Node};
 use gannet_platform::vfs::File;
 use hyper::StatusCode;
 use parking_lot::Mutex;
 use tokio::task::block_in_place;
 
-use crate::{Client, failure::Failure, handler::Handler, location::Location};
+use crate::{
+    Client,
+    failure::Failure,
+    handler::Handler,
+    listing::Listing,
+    location::Location,
+    properties::{decode_properties, is_same_property, patch_properties},
+};
 
 /// The state of one request.
 pub(crate) struct Exchange {
     pub handler: Arc<Handler>,
+    pub start_time: Instant,
     pub client: Client,
     pub location: Location,
     /// What is at `location`. It is read once, so that the conditions, the headers and the body agree.
@@ -37,8 +46,8 @@ pub(crate) struct Exchange {
     pub path: Vec<u8>,
     /// The content of a `GET`.
     pub reader: Option<Arc<FileReader>>,
-    /// The entries of a `PROPFIND`. `dav-server` would answer a failure to read them with an empty list.
-    pub entries: Mutex<BTreeMap<String, Node>>,
+    /// What a `PROPFIND` has yet to answer.
+    pub listing: Mutex<Listing>,
     /// The body of a `PUT`.
     pub spool: Mutex<Option<Spool>>,
     /// Why a call failed, which `FsError` cannot say.
@@ -90,6 +99,12 @@ impl Exchange {
             }
         };
         Ok(Box::new(self.to_metadata(node.ok_or(FsError::NotFound)?)))
+    }
+
+    fn list_properties(&self, path: &DavPath) -> Vec<DavProp> {
+        let listing = self.listing.lock();
+        (listing.properties.get(trim_separators(path.as_bytes())))
+            .map_or_else(Vec::new, |bytes| decode_properties(bytes))
     }
 
     fn append_bytes(&self, bytes: &[u8]) -> Result<(), Failure> {
@@ -147,10 +162,11 @@ impl DavFileSystem for RequestFileSystem {
 
     fn read_dir<'a>(
         &'a self,
-        _: &'a DavPath,
+        path: &'a DavPath,
         _: ReadDirMeta,
     ) -> FsFuture<'a, FsStream<Box<dyn DavDirEntry>>> {
-        let (exchange, entries) = (self.0.clone(), std::mem::take(&mut *self.0.entries.lock()));
+        let entries = (self.0.listing.lock().directories).remove(trim_separators(path.as_bytes()));
+        let (exchange, entries) = (self.0.clone(), entries.unwrap_or_default());
         let entries = (entries.into_iter()).map(move |(name, node)| {
             Ok(Box::new(DirectoryEntry(name, exchange.to_metadata(node))) as Box<dyn DavDirEntry>)
         });
@@ -188,6 +204,43 @@ impl DavFileSystem for RequestFileSystem {
 
     fn copy<'a>(&'a self, _: &'a DavPath, _: &'a DavPath) -> FsFuture<'a, ()> {
         finish(Ok(()))
+    }
+
+    fn have_props<'a>(&'a self, _: &'a DavPath) -> Pin<Box<dyn Future<Output = bool> + Send + 'a>> {
+        Box::pin(ready(matches!(self.0.location, Location::Within(..))))
+    }
+
+    fn patch_props<'a>(
+        &'a self,
+        _: &'a DavPath,
+        patch: Vec<(bool, DavProp)>,
+    ) -> FsFuture<'a, Vec<(StatusCode, DavProp)>> {
+        let Location::Within(access, Some(path)) = &self.0.location else {
+            return finish(Err(FsError::Forbidden));
+        };
+        let result = self
+            .0
+            .check_result(block_in_place(|| patch_properties(access, path, &patch)));
+        let statuses = (patch.into_iter()).map(|(_, property)| {
+            (
+                StatusCode::OK,
+                DavProp {
+                    xml: None,
+                    ..property
+                },
+            )
+        });
+        finish(result.map(|()| statuses.collect()))
+    }
+
+    fn get_props<'a>(&'a self, path: &'a DavPath, _: bool) -> FsFuture<'a, Vec<DavProp>> {
+        finish(Ok(self.0.list_properties(path)))
+    }
+
+    fn get_prop<'a>(&'a self, path: &'a DavPath, expected: DavProp) -> FsFuture<'a, Vec<u8>> {
+        let mut properties = self.0.list_properties(path).into_iter();
+        let found = properties.find(|property| is_same_property(property, &expected));
+        finish((found.and_then(|property| property.xml)).ok_or(FsError::NotFound))
     }
 
     fn set_modified<'a>(&'a self, _: &'a DavPath, time: SystemTime) -> FsFuture<'a, ()> {
@@ -268,7 +321,7 @@ impl DavMetaData for Metadata {
     }
 
     fn etag(&self) -> Option<String> {
-        Some(HEXLOWER.encode(&self.file.as_ref()?.digest))
+        Some(format_tag(&self.file.as_ref()?.digest))
     }
 }
 
@@ -280,6 +333,11 @@ impl DavDirEntry for DirectoryEntry {
     fn metadata(&self) -> FsFuture<'_, Box<dyn DavMetaData>> {
         finish(Ok(Box::new(self.1.clone()) as _))
     }
+}
+
+/// Returns the entity tag of content, without quotes. Clients have fixed buffers for headers with two of them.
+pub(crate) fn format_tag(digest: &Digest) -> String {
+    HEXLOWER.encode(&digest[..size_of::<DigestPrefix>()])
 }
 
 pub(crate) fn trim_separators(path: &[u8]) -> &[u8] {

@@ -1,13 +1,14 @@
 //! Authenticates a request, prepares what it reads, and passes it to `dav-server`.
 
 use std::{
-    collections::BTreeMap,
     io,
+    panic::AssertUnwindSafe,
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use dav_server::{DavHandler, DavMethodSet, body::Body, davpath::DavPath};
+use futures_util::FutureExt;
 use gannet::{Device, editor::Node};
 use headers::{Authorization, HeaderMapExt, authorization::Basic};
 use http_body_util::{BodyExt, StreamBody};
@@ -24,6 +25,7 @@ use crate::{
     changes::Change,
     failure::Failure,
     filesystem::{Exchange, RequestFileSystem, trim_separators},
+    listing::Listing,
     location::{Location, ROOT_PATH},
     locks::Locks,
 };
@@ -109,10 +111,12 @@ impl Handler {
         body: Incoming,
         uses_tls: bool,
     ) -> Result<Response<Body>, Failure> {
-        let client = block_in_place(|| self.authenticate(&head.headers))?;
-        if let Some(response) = browser::start_session(&head, uses_tls) {
-            return Ok(response);
+        let start_time = Instant::now();
+        let client = block_in_place(|| self.authenticate(&head.headers));
+        if head.method == Method::POST && head.uri.path() == "/session" {
+            return browser::start_session(&head, client.is_ok(), uses_tls);
         }
+        let client = client?;
         // Windows asks the server's root whether it speaks WebDAV.
         if head.method == Method::OPTIONS && matches!(head.uri.path(), "/" | "*") {
             head.uri = hyper::Uri::from_static("/dav/");
@@ -126,12 +130,13 @@ impl Handler {
         let _ = dav_path.set_prefix(ROOT_PATH);
         let mut exchange = Exchange {
             handler: self.clone(),
+            start_time,
             node: block_in_place(|| location.find_node())?,
             path: trim_separators(dav_path.as_bytes()).to_vec(),
             client,
             location,
             reader: None,
-            entries: Mutex::default(),
+            listing: Mutex::default(),
             spool: Mutex::default(),
             failure: Mutex::default(),
         };
@@ -140,7 +145,8 @@ impl Handler {
             ("GET" | "HEAD", Some(Node::Directory)) => return Ok(browser::build_page(&head)),
             ("GET", Some(_)) => self.prepare_download(&mut exchange).await?,
             ("PROPFIND", _) => {
-                block_in_place(|| self.prepare_listing(&mut head.headers, &exchange))?
+                exchange.listing =
+                    block_in_place(|| Listing::read(&mut head.headers, &exchange))?.into()
             }
             ("GET" | "HEAD" | "OPTIONS" | "UNLOCK", _) => {}
             _ => change = Some(block_in_place(|| Change::prepare(&head, &exchange))?),
@@ -203,9 +209,14 @@ impl Handler {
             .principal(exchange.client.id.to_string())
             .methods(DavMethodSet::WEBDAV_RW)
             .autoindex(false)
+            .allow_infinity_depth(true)
             .read_buf_size(READ_BYTES)
             .build_handler();
-        let response = protocol.handle(request).await;
+        // Its parser of the `If` header panics at an unclosed bracket. Nothing has changed by then.
+        let response = (AssertUnwindSafe(protocol.handle(request))
+            .catch_unwind()
+            .await)
+            .map_err(|_| Failure::new(StatusCode::BAD_REQUEST, "A header is malformed."))?;
         exchange.failure.lock().take().map_or(Ok(response), Err)
     }
 
@@ -223,48 +234,6 @@ impl Handler {
             });
             exchange.reader = Some(reader.map_err(|failure| fetch_failure.unwrap_or(failure))?);
         }
-        Ok(())
-    }
-
-    /// Reads the entries of a `PROPFIND`.
-    fn prepare_listing(&self, headers: &mut HeaderMap, exchange: &Exchange) -> Result<(), Failure> {
-        let depth = (headers.entry("depth")).or_insert(HeaderValue::from_static("1"));
-        if !matches!(exchange.node, Some(Node::Directory)) || depth == "0" {
-            *depth = HeaderValue::from_static("0");
-            return Ok(());
-        } else if depth != "1" {
-            return Err(Failure::new(
-                StatusCode::FORBIDDEN,
-                "The Depth header must be 0 or 1.",
-            ));
-        }
-        let mut entries = BTreeMap::new();
-        match &exchange.location {
-            Location::Root => {
-                for shared in &exchange.client.repositories {
-                    match self.resolve_path(&exchange.client, shared.name.as_bytes()) {
-                        Err(failure) if failure.status.is_client_error() => {}
-                        location => drop(
-                            entries.insert(shared.name.clone(), location.map(|_| Node::Directory)?),
-                        ),
-                    }
-                }
-            }
-            Location::Within(access, path) => {
-                entries = access.editor.list_directory(path.as_ref())?;
-                // QField gives each file that it tried to upload the time in the next listing, also after a failure,
-                // and then takes it for uploaded. With another time in that one listing, it uploads the file again.
-                for name in (self.cache).take_failed_names(
-                    (access.client_id, access.repository.get_id()),
-                    path.as_ref(),
-                ) {
-                    if let Some(Node::File(file)) = entries.get_mut(&name) {
-                        file.mtime_ns = file.mtime_ns.saturating_add(2_000_000_000);
-                    }
-                }
-            }
-        }
-        *exchange.entries.lock() = entries;
         Ok(())
     }
 }

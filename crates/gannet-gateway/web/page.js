@@ -62,7 +62,7 @@ async function listEntries() {
     const getText = (/** @type {string} */ name) => element.getElementsByTagNameNS("DAV:", name)[0]?.textContent ?? "";
     const url = getText("href");
     return {
-      name: decodeURIComponent(url.split("/").findLast(Boolean) ?? ""),
+      name: decodeURIComponent(url.split("/").filter(Boolean).at(-1) ?? ""),
       url,
       isDirectory: url.endsWith("/"),
       size: Number(getText("getcontentlength")),
@@ -70,7 +70,9 @@ async function listEntries() {
     };
   });
   const collator = new Intl.Collator(undefined, { numeric: true });
-  return entries.sort((left, right) => +right.isDirectory - +left.isDirectory || collator.compare(left.name, right.name));
+  return entries.sort(
+    (left, right) => +right.isDirectory - +left.isDirectory || collator.compare(left.name, right.name),
+  );
 }
 
 /** @param {number} size */

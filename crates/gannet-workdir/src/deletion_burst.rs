@@ -12,11 +12,11 @@ use super::{
 use crate::Result;
 
 /// Deleting this many files is a mass deletion if it is also more than half of them.
-const MIN_MASS_DELETION_COUNT: u64 = 20;
+pub(super) const MIN_MASS_DELETION_COUNT: u64 = 20;
 /// Deleting this many files is a mass deletion however many remain.
-const MAX_UNCONFIRMED_DELETION_COUNT: u64 = 200;
+pub(super) const MAX_UNCONFIRMED_DELETION_COUNT: u64 = 200;
 /// Committed deletions count together with those that follow within this time.
-const DELETION_WINDOW_NS: u64 = 60_000_000_000;
+pub(super) const DELETION_WINDOW_NS: u64 = 60_000_000_000;
 
 /// The missing files whose deletion awaits confirmation.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,7 +1,7 @@
 //! Reads one changed file for a commit, and decides whether what was read is consistent.
 
 mod growing;
-mod secrets;
+pub(super) mod secrets;
 mod stable_input;
 
 use std::{

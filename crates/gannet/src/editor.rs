@@ -1,8 +1,9 @@
 //! Editors without a working directory, as the clients of the gateway are. `docs/gateway.md` describes their behavior.
 
+pub use gannet_model::editor::is_valid_name;
 pub use gannet_workdir::editor::{
-    Editor, EditorError, EditorFile, EditorNotice, EditorResult, FileReader, Node, SaveOutcome,
-    Transfer, Upload, check_name,
+    DigestPrefix, Editor, EditorActivity, EditorError, EditorFile, EditorNotice, EditorResult,
+    FileReader, Node, SaveOutcome, Transfer, Upload, check_name,
 };
 
 use crate::{FileEntry, Repository, Result};

@@ -98,19 +98,33 @@ class Client:
         return entries
 
 
+class ProgramDevice(driver.Device):
+    """A device that runs `program`."""
+
+    def __init__(self, root, name, program):
+        self.program = program
+        super().__init__(root, name)
+
+    def run(self, *arguments, **options):
+        # The driver passes its own program as the first argument.
+        return super().run(*arguments, prefix=["sh", "-c", 'shift; exec "$0" "$@"', self.program], **options)
+
+
 class CampTest(unittest.TestCase):
     """Each test has a relay, an office without a daemon, and a laptop whose daemon has a gateway."""
+
+    office_program = driver.BINARY
 
     def create_camp(self, files, *, daemon_options=(), clone_options=(), address="127.0.0.1"):
         self.root = pathlib.Path(tempfile.mkdtemp(dir=ROOT))
         self.addCleanup(lambda: [driver.kill(process) for process in driver.processes])
         self.relay = driver.Relay(self.root)
-        self.office, self.laptop = driver.Device(self.root, "office"), driver.Device(self.root, "laptop")
+        self.office, self.laptop = ProgramDevice(self.root, "office", self.office_program), driver.Device(self.root, "laptop")
         self.url = self.office.get_json("init", self.office.directory, "--relay", self.relay.url, "--name", "survey")["url"]
         self.office.run("member", "add", self.laptop.key, "--name", "laptop")
         self.edit_in_office(files, waits=False)
         self.prepare_laptop()
-        self.laptop.run("clone", self.url, self.laptop.directory, *clone_options)
+        self.laptop.run("clone", self.url, *([] if "--bare" in clone_options else [self.laptop.directory]), *clone_options)
         self.address, self.port, self.daemon_options = address, 0, daemon_options
         self.start_daemon()
 

@@ -40,3 +40,49 @@ fn run_script(script: &str, arguments: &[&str], programs: &[&str]) {
 fn requests_get_the_documented_responses() {
     run_script("protocol.py", &[], &["curl", "ip"]);
 }
+
+#[test]
+fn each_client_is_an_editor_of_its_own() {
+    run_script("editors.py", &[], &[]);
+}
+
+#[test]
+fn qfield_tablets_and_an_office_keep_every_feature() {
+    run_script("qfield.py", &[], &[]);
+}
+
+#[test]
+fn office_on_release_0_4_0_keeps_every_feature() {
+    if env::var_os("GANNET_0_4_0").is_some() || env::var_os("GANNET_TEST_NO_SKIP").is_some() {
+        run_script("qfield.py", &["--seeds", "4", "5", "--release-office"], &[]);
+    }
+}
+
+#[test]
+fn litmus_passes() {
+    run_script("clients.py", &["ClientTest.test_litmus"], &["litmus"]);
+}
+
+#[test]
+fn rclone_copies_and_moves() {
+    run_script("clients.py", &["ClientTest.test_rclone"], &["rclone"]);
+}
+
+#[test]
+fn gdal_reads_absent_files() {
+    run_script("clients.py", &["ClientTest.test_gdal"], &["ogrinfo"]);
+}
+
+#[test]
+fn davfs2_mount_edits_files() {
+    run_script(
+        "clients.py",
+        &["ClientTest.test_davfs2"],
+        &["mount.davfs", "sqlite3"],
+    );
+}
+
+#[test]
+fn chromium_pairs_downloads_and_uploads() {
+    run_script("clients.py", &["ClientTest.test_chromium"], &["chromium"]);
+}

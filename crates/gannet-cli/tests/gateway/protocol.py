@@ -1,6 +1,7 @@
 """Credentials, refusals, listings, ranges and fetches."""
 
 import random
+import re
 import subprocess
 import time
 import unittest
@@ -34,7 +35,10 @@ class ProtocolTest(CampTest):
         self.create_camp({"a.txt": b"a", "d/b.txt": b"b"}, daemon_options=["--gateway-max-upload", "1MB"])
         self.laptop.run("init", self.root / "other", "--name", "other")
         tablet, reader = self.pair("tablet"), self.pair("reader", "--read-only")
+        link = self.laptop.get_json("invite", "create", "--name", "guest", "--role", "reader")["invitation"]
         history = self.read_history()
+        self.assertEqual(tablet.request("PUT", "link.txt", f"Join: {link}".encode()).status, 403)
+        self.assertEqual(tablet.request("PUT", "copy.key", (self.laptop.home / "device.key").read_bytes()).status, 403)
         self.assertEqual(Client(self.port, "tablet", reader.password).request("PUT", "a.txt", CONTENT).status, 401)
         self.assertEqual(reader.get("a.txt"), b"a")
         for method in ("PUT", "DELETE", "MKCOL", "LOCK", "PROPPATCH"):
@@ -62,7 +66,7 @@ class ProtocolTest(CampTest):
             self.assertGreaterEqual(tablet.transfer("MOVE", "d/b.txt", path).status, 400, path)
         self.assertEqual(tablet.request("GET", ".gannet/repository").status, 403)
         self.assertEqual(tablet.request("DELETE", "").status, 403)
-        self.assertEqual(tablet.request("PROPFIND", "", Depth="infinity").status, 403)
+        self.assertEqual(tablet.request("PROPFIND", "", Depth="2").status, 400)
         self.assertEqual(tablet.request("PROPFIND", "", CONTENT[:70_000]).status, 413)
         self.assertEqual(tablet.request("PUT", "a.txt", CONTENT).status, 413)
         self.assertEqual(tablet.request("PUT", "a.txt", iter([CONTENT])).status, 413)
@@ -70,6 +74,7 @@ class ProtocolTest(CampTest):
         self.assertEqual(tablet.request("PUT", "a.txt", b"x", If_None_Match="*").status, 412)
         self.assertEqual(tablet.request("PUT", "a.txt", b"x", If_Match='"0"').status, 412)
         self.assertEqual(tablet.request("PUT", "a.txt", iter([b"x"]), X_Expected_Entity_Length="2").status, 400)
+        self.assertEqual(tablet.request("PUT", "a.txt", b"x", If="(<unclosed").status, 400)
         # rclone deletes the file after a failed upload.
         self.assertEqual(tablet.request("DELETE", "a.txt").status, 409)
         with tablet.start_request("PUT", "cut.bin", CONTENT[:900_000], 800_000) as connection:
@@ -92,6 +97,22 @@ class ProtocolTest(CampTest):
         wait_until(lambda: tablet.request("GET", "a.txt").status == 403, "the laptop learns of its removal")
         self.assertEqual(tablet.list_directory("/dav/"), {})
 
+    def test_bare_repository_takes_uploads(self):
+        self.create_camp({}, clone_options=["--bare"])
+        tablet = self.pair("tablet", "survey")
+        self.assertEqual((tablet.put("a.bin", CONTENT), tablet.get("a.bin")), ("committed", CONTENT))
+
+    def test_deletion_spares_unlisted_files_and_most_of_a_repository(self):
+        self.create_camp({"few/a.txt": b"a", **{f"many/{index}.txt": b"x" for index in range(30)}})
+        tablet = self.pair("tablet")
+        tablet.list_directory()
+        self.edit_in_office({"few/b.txt": b"b"})
+        self.assertEqual([tablet.request("DELETE", path).status for path in ("few", "many")], [409, 403])
+        tablet.list_directory("few/")
+        self.assertEqual(tablet.request("DELETE", "few").status, 204)
+        self.assertEqual([tablet.request("DELETE", f"many/{index}.txt").status for index in range(30)], [204] * 17 + [403] * 13)
+        self.assertIn("deletion was refused", self.list_notices()[0])
+
     def test_names_stay_text(self):
         names = ['<img src=x onerror="alert(1)">&amp;.html', "50% #1?.txt", "bell\x07\r\n.txt", "Røst 鳥.csv", "]]>"]
         self.create_camp(dict.fromkeys(names, b"<script>alert(1)</script>"))
@@ -111,6 +132,9 @@ class ProtocolTest(CampTest):
         for prefix in ("", "a/", "a/sub/", "a-b/", "b/"):
             expected = {path[len(prefix) :].split("/")[0] for path in paths if path.startswith(prefix)}
             self.assertEqual(set(tablet.list_directory(prefix)), expected, prefix)
+        # Releases of QField before 2026 list in this way.
+        urls = re.findall(r"<D:href>/dav/survey/([^<]*[^/<])<", tablet.request("PROPFIND", "/dav/", Depth="infinity").body.decode())
+        self.assertEqual(sorted(urls), sorted(paths))
 
     def test_ranges_of_blocks_deltas_and_compacted_files(self):
         self.create_camp({"a.bin": CONTENT})

@@ -10,8 +10,8 @@ use hyper::{Method, StatusCode};
 use serde_json::Value;
 
 use super::{
-    conflicts, errors::describe_error, files, history, members, purges, report::Reporter, settings,
-    setup, states, transfers,
+    conflicts, errors::describe_error, files, gateway, history, members, purges, report::Reporter,
+    settings, setup, states, transfers,
 };
 use crate::Services;
 
@@ -104,6 +104,9 @@ impl Api {
                 status = StatusCode::ACCEPTED;
                 "null".into()
             }
+            (&Method::POST, "set-gateway") => gateway::set_gateway(call, &self.services)?
+                .to_string()
+                .into(),
             (&Method::POST, _) => {
                 let result = run_action(resource, call);
                 // A failed action may have asked for content.
@@ -133,6 +136,7 @@ fn run_query(resource: &str, call: &Call) -> ApiResult {
         "departure" => settings::describe_departure(call),
         "directories" => setup::list_local_directories(call),
         "files" => files::list_files(call),
+        "gateway" => gateway::describe_gateway(call),
         "history" => history::list_history(call),
         "members" => members::list_members(call),
         "remotes" => settings::list_remotes(call),
@@ -161,11 +165,13 @@ fn run_action(resource: &str, call: &Call) -> ApiResult {
         "join" => setup::join_repositories(call),
         "keep-excluded-work" => members::keep_excluded_work(call),
         "leave" => settings::leave_repository(call),
+        "pair-client" => gateway::pair_client(call),
         "pause" => settings::set_paused(call),
         "pin" => files::pin_files(call),
         "recover" => setup::recover_repositories(call),
         "recreate-directory" => settings::recreate_directory(call),
         "relocate" => settings::relocate_directory(call),
+        "remove-client" => gateway::remove_client(call),
         "remove-member" => members::remove_member(call),
         "remove-remote" => settings::remove_remote(call),
         "resolve" => conflicts::resolve_conflict(call),

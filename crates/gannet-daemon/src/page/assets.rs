@@ -30,6 +30,7 @@ const ASSETS: &[(&str, &str)] = include_assets![
     "settings.js",
     "setup.js",
     "states.js",
+    "tablets.js",
     "transfers.js",
     "verdict.js"
 ];

@@ -84,10 +84,7 @@ impl HistoryPage<'_> {
         let deletions = changes.iter().filter(|change| change.file.is_none());
         let deleted_path = find_common_ancestor(deletions.clone().map(|change| &change.path));
         let absent_path = self.find_deleted_ancestor(entry, deleted_path.clone())?;
-        let author = match entry.author_name.is_empty() {
-            true => format!("{:.12}", entry.author),
-            false => entry.author_name.clone(),
-        };
+        let author = entry.format_author();
         Ok(json!({
             "id": entry.locator.id.to_string(),
             "author": author,

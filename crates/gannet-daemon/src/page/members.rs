@@ -85,16 +85,16 @@ pub(super) fn create_invitation(call: &Call) -> ApiResult {
         .device
         .create_invitation(&repositories, &options)?
         .to_string();
-    // Capital letters take the denser alphanumeric mode. A link that fits no code still works as text.
-    let modules = QrCode::with_error_correction_level(link.to_uppercase(), EcLevel::L)
-        .map(QrCode::into_colors)
-        .unwrap_or_default();
-    let modules = Vec::from_iter(
-        modules
-            .into_iter()
-            .map(|color| u8::from(color == Color::Dark)),
-    );
+    // Capital letters take the denser alphanumeric mode.
+    let modules = encode_qr_code(&link.to_uppercase());
     Ok(json!({"link": link, "modules": modules, "lifetime_seconds": DEFAULT_LIFETIME.as_secs()}))
+}
+
+/// Returns the modules of the QR code of `link`, with 1 for dark. A link that fits no code has none, and still works as text.
+pub(super) fn encode_qr_code(link: &str) -> Vec<u8> {
+    let colors = QrCode::with_error_correction_level(link, EcLevel::L).map(QrCode::into_colors);
+    let colors = colors.unwrap_or_default().into_iter();
+    colors.map(|color| u8::from(color == Color::Dark)).collect()
 }
 
 /// Ends the invitation `key` in every repository that has it.

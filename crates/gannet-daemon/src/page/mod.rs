@@ -9,6 +9,7 @@ mod conflicts;
 mod creation;
 mod errors;
 mod files;
+mod gateway;
 mod history;
 mod members;
 mod purges;

@@ -31,11 +31,8 @@ impl Editor {
     pub(super) fn load_bases(&self, path: &TreePath) -> Result<ClientBases> {
         let mut bases = self.state.read_bases(path)?;
         if bases.0.first().is_some_and(ClientBase::is_pending) {
-            let (pending, own_key) = (bases.0.remove(0), self.repository.get_device().get_key()?);
-            let is_own = |operation: &LogEntry| {
-                operation.author == own_key && operation.get_editor() == Some(&self.name)
-            };
-            let versions = list_versions(&self.repository, &pending.target, is_own)?;
+            let pending = bases.0.remove(0);
+            let versions = self.list_own_versions(&pending.target, i64::MIN)?;
             if let Some(entry) = versions.first()
                 && *entry.content.get_digest() == pending.digest
             {
@@ -45,6 +42,20 @@ impl Editor {
         Ok(bases)
     }
 
+    /// Returns the versions of `path` that this client wrote at or after the Unix time `start_time`, newest first.
+    pub(super) fn list_own_versions(
+        &self,
+        path: &TreePath,
+        start_time: i64,
+    ) -> Result<Vec<FileEntry>> {
+        let own_key = self.repository.get_device().get_key()?;
+        list_versions(&self.repository, path, |operation| {
+            operation.author == own_key
+                && operation.get_editor() == Some(&self.name)
+                && matches!(&operation.event, LogEvent::Changed(payload) if payload.time_s >= start_time)
+        })
+    }
+
     /// Commits `uploads` in one operation, and returns what became of that of `path`.
     pub(super) fn commit_uploads(
         &self,
@@ -52,6 +63,7 @@ impl Editor {
         uploads: &[UploadEdit],
         path: &TreePath,
     ) -> EditorResult<SaveOutcome> {
+        (uploads.iter()).try_for_each(|edit| self.check_secrets(&edit.path, &edit.upload))?;
         let (files, tree) = (self.manage_files(), self.repository.get_tree()?);
         let (mut rows, mut parents) = (Vec::new(), Vec::new());
         for edit in uploads {

@@ -38,7 +38,7 @@ impl Editor {
     /// Deletes the file or the directory `path`.
     pub fn delete_path(&self, path: &TreePath) -> EditorResult<()> {
         let _caches = self.caches.lock();
-        self.delete_locked(path)
+        self.delete_locked(path, false)
     }
 
     /// Moves or copies `source` to `target`, and replaces what is there. Neither may be within the other.
@@ -68,7 +68,7 @@ impl Editor {
                 }
                 let outcome = self.save_locked(caches, target, self.read_as_upload(&file)?)?;
                 if transfer == Transfer::Move {
-                    self.delete_locked(source)?;
+                    self.delete_locked(source, true)?;
                 }
                 return Ok(outcome);
             }
@@ -87,10 +87,13 @@ impl Editor {
         Ok(SaveOutcome::Committed)
     }
 
-    fn delete_locked(&self, path: &TreePath) -> EditorResult<()> {
+    /// With `is_moved`, its content was just saved elsewhere.
+    fn delete_locked(&self, path: &TreePath, is_moved: bool) -> EditorResult<()> {
         let tree = self.repository.get_tree()?;
-        self.check_read(&tree, path)?;
         let subtree = Subtree::load(&tree, path)?;
+        if !is_moved {
+            self.check_deletion(&tree, path, &subtree.files)?;
+        }
         let mut edits = subtree.list_deletions();
         if !edits.is_empty() {
             edits.extend(derive_parent_marker(&tree, path)?);
@@ -98,6 +101,7 @@ impl Editor {
             (self.repository.lock()?).commit(edits, &self.format_message("Deletion"))?;
         }
         self.state.write_bases(&self.list_cleared_bases(path)?)?;
+        self.state.write_properties(&[path], &[])?;
         Ok(self.remove_private_files(path)?)
     }
 
@@ -109,17 +113,15 @@ impl Editor {
         transfer: Transfer,
     ) -> EditorResult<()> {
         let (files, tree) = (self.manage_files(), self.repository.get_tree()?);
-        self.check_read(&tree, target)?;
+        let replaced = Subtree::load(&tree, target)?;
+        self.check_deletion(&tree, target, &replaced.files)?;
         let mut subtree = Subtree::load(&tree, source)?;
         let is_directory = tree.is_directory(source)?;
         if transfer == Transfer::ShallowCopy && is_directory {
             subtree.files.clear();
             subtree.markers.clear();
         }
-        let (mut edits, mut rows) = (
-            Subtree::load(&tree, target)?.list_deletions(),
-            self.list_cleared_bases(target)?,
-        );
+        let (mut edits, mut rows) = (replaced.list_deletions(), self.list_cleared_bases(target)?);
         if transfer == Transfer::Move {
             edits.extend(subtree.list_deletions());
             if target.get_parent() != source.get_parent() {
@@ -143,8 +145,7 @@ impl Editor {
                 let path = entry.path.clone();
                 return Err(WorkdirError::ContentPending { path }.into());
             }
-            let path = TreePath::new(format!("{target}{}", &entry.path[source.len()..]))
-                .map_err(WorkdirError::from)?;
+            let path = move_path(&entry.path, source, target).map_err(WorkdirError::from)?;
             let digest = *entry.content.get_digest();
             if self
                 .load_bases(&entry.path)?
@@ -183,10 +184,19 @@ impl Editor {
             (path, ClientBases(vec![ClientBase { base, ..pending }]))
         }));
         self.state.write_bases(&rows)?;
+        let properties = self.state.list_properties(Some(source))?.into_iter();
+        let properties = properties
+            .filter(|(path, _)| transfer != Transfer::ShallowCopy || path == source)
+            .filter_map(|(path, bytes)| Some((move_path(&path, source, target).ok()?, bytes)));
+        let cleared = [target, source];
+        (self.state).write_properties(
+            &cleared[..1 + usize::from(transfer == Transfer::Move)],
+            &Vec::from_iter(properties),
+        )?;
         self.remove_private_files(target)?;
         for file in self.list_private_files(Some(source))? {
             if transfer != Transfer::ShallowCopy
-                && let Ok(path) = TreePath::new(format!("{target}{}", &file.path[source.len()..]))
+                && let Ok(path) = move_path(&file.path, source, target)
             {
                 self.store_private_file(&path, &self.read_as_upload(&file)?)?;
             }
@@ -195,21 +205,6 @@ impl Editor {
             Transfer::Move => Ok(self.remove_private_files(source)?),
             _ => Ok(()),
         }
-    }
-
-    /// Fails if the client has read a file at or below `prefix`, and not its current version.
-    fn check_read(&self, tree: &Tree, prefix: &TreePath) -> EditorResult<()> {
-        for path in self.state.list_paths(Some(prefix), "%")? {
-            let bases = self.load_bases(&path)?;
-            if let Some(entry) = tree.get_file(&path)?
-                && !bases.0.is_empty()
-                && (bases.get_active().iter())
-                    .all(|base| base.digest != *entry.content.get_digest())
-            {
-                return Err(EditorError::UnreadUpdate { path });
-            }
-        }
-        Ok(())
     }
 
     fn list_cleared_bases(&self, prefix: &TreePath) -> Result<Vec<(TreePath, ClientBases)>> {
@@ -237,6 +232,15 @@ impl Subtree {
             base: Some(entry.base.clone()),
         }))
     }
+}
+
+/// Returns where `path`, which is within `source`, is once that has the name `target`.
+fn move_path(
+    path: &TreePath,
+    source: &TreePath,
+    target: &TreePath,
+) -> Result<TreePath, gannet_model::PathError> {
+    TreePath::new(format!("{target}{}", &path[source.len()..]))
 }
 
 fn check_directory_name(path: &TreePath) -> EditorResult<()> {

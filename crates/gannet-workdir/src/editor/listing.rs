@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use gannet_local::{FileEntry, Tree};
 use gannet_model::{Base, TreePath};
 
-use super::{Editor, EditorFile, Node};
+use super::{Editor, EditorFile, Node, save::is_side_file};
 use crate::{Result, Workdir, WorkdirError, merge::Outcomes};
 
 impl Editor {
@@ -26,8 +26,13 @@ impl Editor {
     pub fn list_directory(&self, directory: Option<&TreePath>) -> Result<BTreeMap<String, Node>> {
         let tree = self.repository.get_tree()?;
         let (directories, entries) = tree.list_children(directory)?;
+        self.activity.add_listing(directory, &tree);
         let mut private = self.list_private_files(directory)?;
-        private.retain(|file| file.path.get_parent().as_ref() == directory);
+        // A client would store a listed side file beside another version of its database.
+        private.retain(|file| {
+            file.path.get_parent().as_ref() == directory
+                && !is_side_file(&tree, &file.path).unwrap_or(true)
+        });
         let files = (self
             .select_shown(&tree, entries)?
             .into_iter()

@@ -6,6 +6,7 @@
 
 mod bases;
 mod commit;
+mod deletions;
 mod directories;
 mod listing;
 mod origin;
@@ -16,7 +17,7 @@ mod save;
 mod sets;
 mod state;
 
-use std::path::PathBuf;
+use std::{collections::HashMap, path::PathBuf, sync::Arc, time::Instant};
 
 use gannet_content::Digest;
 use gannet_local::{FileEntry, LocalError, LocalRepository};
@@ -25,9 +26,10 @@ use gannet_platform::vfs as fs;
 use parking_lot::Mutex;
 
 pub use self::{
+    deletions::EditorActivity,
     directories::Transfer,
     reader::FileReader,
-    save::{SaveOutcome, Upload, check_name},
+    save::{DigestPrefix, SaveOutcome, Upload, check_name},
     state::EditorNotice,
 };
 use self::{purges::PurgedVersions, state::EditorState};
@@ -45,6 +47,7 @@ pub struct Editor {
     id: u64,
     name: String,
     state: EditorState,
+    activity: Arc<EditorActivity>,
     /// Held during each change.
     caches: Mutex<Caches>,
 }
@@ -53,6 +56,8 @@ pub struct Editor {
 struct Caches {
     purged: PurgedVersions,
     keys: KeyCache,
+    /// When the latest upload of each path began.
+    start_times: HashMap<TreePath, Instant>,
 }
 
 /// What an editor sees at a path.
@@ -88,9 +93,23 @@ pub enum EditorError {
         "an admin purged the version of {path:?} that this client had; download the current file and repeat the edit"
     )]
     Purged { path: TreePath },
+    /// The client began another upload of the path after this one.
+    #[error("this client has sent a later upload of {path:?}")]
+    Superseded { path: TreePath },
     /// A deletion or a move would supersede an update that the client has not read.
     #[error("{path:?} has changed since this client read it; download it again first")]
     UnreadUpdate { path: TreePath },
+    /// A deletion would supersede a version that arrived after the client's last listing.
+    #[error("{path:?} has arrived since this client listed its directory; list that again first")]
+    UnlistedFile { path: TreePath },
+    /// A working directory would ask for a confirmation, which a client cannot give.
+    #[error("so many files can be deleted within a minute only in a working directory")]
+    MassDeletion,
+    /// Every member could use a secret in the upload.
+    #[error(
+        "{path:?} holds an invitation link or a secret key, which every member could use; delete that text"
+    )]
+    Secret { path: TreePath },
 }
 
 impl Editor {
@@ -99,6 +118,7 @@ impl Editor {
         repository: &impl AsRef<LocalRepository>,
         id: u64,
         name: &str,
+        activity: Arc<EditorActivity>,
     ) -> crate::Result<Self> {
         let repository = repository.as_ref();
         Ok(Self {
@@ -106,6 +126,7 @@ impl Editor {
             repository: repository.clone(),
             id,
             name: name.to_owned(),
+            activity,
             caches: Mutex::default(),
         })
     }
@@ -132,8 +153,42 @@ impl Editor {
         Ok(notices)
     }
 
+    /// Returns each path at or below `prefix` with what [`Self::update_properties`] stored for it.
+    pub fn list_properties(
+        &self,
+        prefix: Option<&TreePath>,
+    ) -> crate::Result<Vec<(TreePath, Vec<u8>)>> {
+        self.state.list_properties(prefix)
+    }
+
+    /// Replaces the opaque properties of `path`, which are empty at first. They follow this client's moves and copies.
+    pub fn update_properties<E: From<WorkdirError>>(
+        &self,
+        path: &TreePath,
+        update: impl FnOnce(&[u8]) -> Result<Vec<u8>, E>,
+    ) -> Result<(), E> {
+        let _caches = self.caches.lock();
+        let rows = self.state.list_properties(Some(path))?;
+        let stored = rows.iter().find(|(other, _)| other == path);
+        let bytes = update(stored.map_or(&[], |(_, bytes)| bytes))?;
+        Ok(self.state.write_properties(&[], &[(path.clone(), bytes)])?)
+    }
+
+    fn add_notice(&self, path: &TreePath, text: &str) {
+        if let Err(error) = self.state.add_notice(path, text) {
+            tracing::warn!(%error, text, "cannot store a notice of the gateway");
+        }
+    }
+
     fn manage_files(&self) -> FileManager<'_> {
         self.repository.manage_files()
+    }
+}
+
+impl EditorFile {
+    /// Returns whether it is stored for this editor only.
+    pub fn is_private(&self) -> bool {
+        self.entry.is_none()
     }
 }
 

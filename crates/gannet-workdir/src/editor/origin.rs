@@ -55,7 +55,7 @@ impl Editor {
             .0
             .iter()
             .chain(current.iter().filter(|_| bases.0.is_empty())))
-        .find(|base| Some(base.digest) == upload.base_digest);
+        .find(|base| (upload.base_digest).is_some_and(|prefix| base.digest.starts_with(&prefix)));
         let has_rows = self.manage_files().is_merged_automatically(&tree, path)?;
         // A user can undo an uploaded edit, but a table with the bytes of an earlier one is a repeated upload.
         if let Some(index) = bases.find_digest(&upload.digest)

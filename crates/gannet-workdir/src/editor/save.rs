@@ -1,12 +1,16 @@
 //! Saves one uploaded file.
 
-use std::io::{self, Seek, Write};
+use std::{
+    io::{self, Seek, Write},
+    time::Instant,
+};
 
 use gannet_content::{ContentError, Digest};
-use gannet_local::{Tree, convert_to_unix_ns};
+use gannet_local::{Tree, convert_to_unix_ns, home::read_key_file};
 use gannet_merge::Format;
 use gannet_model::{FileSet, MAX_NAME_BYTES, TreePath};
 use gannet_platform::vfs::File;
+use gannet_store::filesystem::DiskSpace;
 
 use super::{
     Caches, Editor, EditorError, EditorResult,
@@ -17,9 +21,13 @@ use super::{
 use crate::{
     Result, WorkdirError,
     database::{hash_file, split_side_file_path},
+    examine::secrets::has_live_secret,
     filesystem::list_ancestors,
     ignore::{IgnoreRules, is_unsynced_path},
 };
+
+/// The leading bytes of a digest, by which a client names a version.
+pub type DigestPrefix = [u8; 16];
 
 /// The complete content that a client has sent.
 pub struct Upload {
@@ -29,7 +37,7 @@ pub struct Upload {
     /// The modification time, in nanoseconds since the Unix epoch.
     pub mtime_ns: i64,
     /// The digest of the version that the client says it has edited.
-    pub base_digest: Option<Digest>,
+    pub base_digest: Option<DigestPrefix>,
 }
 
 /// What became of an upload.
@@ -76,8 +84,22 @@ impl Upload {
 
 impl Editor {
     /// Saves `upload` at `path`, durably, as an edit of the version that the client had.
-    pub fn save_file(&self, path: &TreePath, upload: Upload) -> EditorResult<SaveOutcome> {
-        self.save_locked(&mut self.caches.lock(), path, upload)
+    ///
+    /// Its request began at `start_time`. A client that gave up on a request sends a newer file, which the
+    /// older one must not replace.
+    pub fn save_file(
+        &self,
+        path: &TreePath,
+        upload: Upload,
+        start_time: Instant,
+    ) -> EditorResult<SaveOutcome> {
+        let caches = &mut *self.caches.lock();
+        let latest = caches.start_times.entry(path.clone()).or_insert(start_time);
+        if *latest > start_time {
+            return Err(EditorError::Superseded { path: path.clone() });
+        }
+        *latest = start_time;
+        self.save_locked(caches, path, upload)
     }
 
     /// Creates an empty file at `path` that only this client sees, as a lock on a new name needs.
@@ -94,6 +116,18 @@ impl Editor {
         Ok(File::new(file))
     }
 
+    /// Fails unless `byte_count` bytes fit in the home, above the reserve.
+    pub fn check_space(&self, byte_count: u64) -> Result<()> {
+        let home = self.repository.get_device().get_home();
+        let check = |space: DiskSpace| match byte_count
+            < space.free_bytes.saturating_sub(space.get_reserve_bytes())
+        {
+            true => Ok(()),
+            false => Err(io::ErrorKind::StorageFull.into()),
+        };
+        (DiskSpace::measure(home).and_then(check)).map_err(WorkdirError::from_io("write in", home))
+    }
+
     pub(super) fn save_locked(
         &self,
         caches: &mut Caches,
@@ -105,6 +139,8 @@ impl Editor {
         let tree = self.repository.get_tree()?;
         if tree.get_file(path)?.is_none() {
             if is_side_file(&tree, path)? {
+                // Its client deletes it at the end of the transaction, which must succeed.
+                self.store_private_file(path, &Upload::new(self.create_spool_file()?)?)?;
                 return Ok(SaveOutcome::Discarded);
             }
             if is_ignored(path, false) {
@@ -121,7 +157,9 @@ impl Editor {
         let had_purged_base =
             (bases.get_active().iter()).any(|base| caches.purged.contains_base(base));
         let notice = match &outcome {
-            Err(error @ EditorError::Purged { .. }) => format!("An upload was refused: {error}"),
+            Err(error @ (EditorError::Purged { .. } | EditorError::Secret { .. })) => {
+                format!("An upload was refused: {error}")
+            }
             Ok(SaveOutcome::Renamed(target)) => format!(
                 "An upload of {path:?} was saved as {target:?}, since the version that it was edited from is in doubt"
             ),
@@ -130,9 +168,7 @@ impl Editor {
             ),
             _ => return outcome,
         };
-        if let Err(error) = self.state.add_notice(path, &notice) {
-            tracing::warn!(%error, notice, "cannot store the notice of an upload");
-        }
+        self.add_notice(path, &notice);
         outcome
     }
 
@@ -159,13 +195,38 @@ impl Editor {
             UploadOrigin::New => (path.clone(), None),
             UploadOrigin::Unknown => (self.choose_copy_paths(&[path])?.remove(0), None),
         };
+        let is_stale = (base.as_ref().zip(bases.0.first()))
+            .is_some_and(|(base, newest)| base.digest != newest.digest);
         let edit = UploadEdit {
             path: path.clone(),
             target,
             upload,
             base,
         };
-        self.commit_uploads(caches, &[edit], path)
+        let outcome = self.commit_uploads(caches, &[edit], path)?;
+        if is_stale {
+            let text = format!(
+                "An upload of {path:?} lacked what this client had last downloaded or uploaded, which was kept beside it"
+            );
+            self.add_notice(path, &text);
+        }
+        Ok(outcome)
+    }
+
+    /// Fails if every member could use a secret in `upload`.
+    pub(super) fn check_secrets(&self, path: &TreePath, upload: &Upload) -> EditorResult<()> {
+        let mut file = &upload.file;
+        let mut search = || -> io::Result<Result<bool>> {
+            file.rewind()?;
+            match path.ends_with(".key") && read_key_file(file)?.is_some() {
+                true => Ok(Ok(true)),
+                false => has_live_secret(&self.repository, file, upload.size),
+            }
+        };
+        match search().map_err(|error| WorkdirError::from(ContentError::Input(error)))?? {
+            true => Err(EditorError::Secret { path: path.clone() }),
+            false => Ok(()),
+        }
     }
 
     /// Records that the client has `base` at `path`, as its upload proves.
@@ -231,7 +292,8 @@ pub(super) fn is_ignored(path: &TreePath, is_directory: bool) -> bool {
         || list_ancestors(path).any(|directory| rules.is_ignored(directory, true))
 }
 
-fn is_side_file(tree: &Tree, path: &TreePath) -> Result<bool> {
+/// Returns whether `path` is the journal or the log of a database.
+pub(super) fn is_side_file(tree: &Tree, path: &TreePath) -> Result<bool> {
     let Some((database, _)) = split_side_file_path(path) else {
         return Ok(false);
     };

@@ -1,9 +1,10 @@
 //! Commits the parts of a file set together, although each arrives in a request of its own.
 
-use std::io::Seek;
+use std::io::{BufReader, Read, Seek, SeekFrom};
 
 use gannet_local::{FileEntry, Tree};
 use gannet_model::{FileSet, TreePath};
+use gannet_platform::vfs::File;
 
 use super::{
     Caches, Editor, EditorFile, EditorNotice, EditorResult, SaveOutcome, Upload,
@@ -59,8 +60,8 @@ impl Editor {
         parts.insert(0, (path.clone(), upload));
         let origin = self.select_set_origin(&set, origins)?;
         let tree = self.repository.get_tree()?;
-        self.add_held_parts(&tree, &set, &origin, &mut parts)?;
-        if is_incomplete(&parts) {
+        let uploaded_count = self.add_held_parts(&tree, &set, &origin, &mut parts)?;
+        if is_incomplete(&parts, uploaded_count) {
             self.store_private_file(path, &parts[0].1)?;
             return Ok(SaveOutcome::Incomplete);
         }
@@ -152,30 +153,37 @@ impl Editor {
     }
 
     /// Adds to `parts` the others that the client has: those that it last uploaded, or else those of `origin`.
+    /// Returns the number of leading `parts` that the client has uploaded in place of those of `origin`.
     fn add_held_parts(
         &self,
         tree: &Tree,
         set: &FileSet,
         origin: &SetOrigin,
         parts: &mut Vec<(TreePath, Upload)>,
-    ) -> Result<()> {
+    ) -> Result<usize> {
+        let mut uploaded_count = parts.len();
         for path in set.list_paths() {
             if parts.iter().any(|(other, _)| *other == path) {
                 continue;
             }
             let newest = self.load_bases(&path)?.0.into_iter().next();
-            let entry = match (newest, origin) {
-                (Some(base), _) if base.is_upload => self.find_entry(tree, &base)?,
-                (_, SetOrigin::Known(base)) => self.find_part(tree, &path, base)?,
-                (Some(base), _) => self.find_entry(tree, &base)?,
-                (None, SetOrigin::New) => tree.get_file(&path)?,
-                (None, SetOrigin::Unknown) => None,
+            let original = match (origin, &newest) {
+                (SetOrigin::Known(base), _) => self.find_part(tree, &path, base)?,
+                (_, Some(base)) => self.find_entry(tree, base)?,
+                (SetOrigin::New, None) => tree.get_file(&path)?,
+                (SetOrigin::Unknown, None) => None,
             };
-            if let Some(entry) = entry {
+            let original_digest = original.as_ref().map(|entry| *entry.content.get_digest());
+            let uploaded =
+                newest.filter(|base| base.is_upload && Some(base.digest) != original_digest);
+            if let Some(entry) = uploaded.map_or(Ok(None), |base| self.find_entry(tree, &base))? {
+                parts.insert(uploaded_count, (path, self.read_as_upload(&entry.into())?));
+                uploaded_count += 1;
+            } else if let Some(entry) = original {
                 parts.push((path, self.read_as_upload(&entry.into())?));
             }
         }
-        Ok(())
+        Ok(uploaded_count)
     }
 
     /// Returns the part with the extension of `path` in the version of the set that has the part `base`.
@@ -237,24 +245,44 @@ fn has_file_code(upload: &Upload) -> bool {
 }
 
 /// Returns whether `parts` are a shapefile that lacks a required part, or whose parts contradict each other.
-fn is_incomplete(parts: &[(TreePath, Upload)]) -> bool {
-    let find_part = |expected: &str| {
-        let mut matches = parts.iter().filter(|(path, _)| {
+/// The first `uploaded_count` have arrived since its last commit.
+fn is_incomplete(parts: &[(TreePath, Upload)], uploaded_count: usize) -> bool {
+    let find_index = |expected: &str| {
+        parts.iter().position(|(path, _)| {
             (path.rsplit('.').next())
                 .is_some_and(|extension| extension.eq_ignore_ascii_case(expected))
-        });
-        matches.next().map(|(_, upload)| upload)
+        })
     };
     let open_part = |extension: &str| {
-        let mut file = find_part(extension)?.file.try_clone().ok()?;
+        let mut file = parts[find_index(extension)?].1.file.try_clone().ok()?;
         file.rewind().ok().map(|()| file)
     };
-    let required = ["shp", "shx", "dbf"].map(find_part);
-    required[..2]
-        .iter()
-        .flatten()
-        .any(|upload| has_file_code(upload))
-        && (required.iter().any(Option::is_none) || shapefile::is_inconsistent(open_part))
+    let indexes = ["shp", "shx", "dbf"].map(find_index);
+    if !(indexes[..2].iter().flatten()).any(|index| has_file_code(&parts[*index].1)) {
+        return false;
+    }
+    let [Some(shapes_index), Some(offsets_index), Some(_)] = indexes else {
+        return true;
+    };
+    // An application may leave unused bytes after the last shape, so two uploaded parts need not agree on the end.
+    let has_one_geometry_part = (shapes_index < uploaded_count) != (offsets_index < uploaded_count);
+    shapefile::is_inconsistent(open_part)
+        || has_one_geometry_part
+            && open_part("shx").and_then(find_last_shape_end) != Some(parts[shapes_index].1.size)
+}
+
+/// Returns the greatest end of a shape that the offset table `file` lists, in bytes.
+fn find_last_shape_end(file: File) -> Option<u64> {
+    const HEADER_BYTES: u64 = 100;
+    const RECORD_HEADER_BYTES: u64 = 8;
+    let (mut reader, mut entry, mut end) = (BufReader::new(file), [[0; 4]; 2], HEADER_BYTES);
+    reader.seek(SeekFrom::Start(HEADER_BYTES)).ok()?;
+    while reader.read_exact(entry.as_flattened_mut()).is_ok() {
+        // Both count 16-bit words.
+        let [offset, length] = entry.map(|word| 2 * u64::from(u32::from_be_bytes(word)));
+        end = end.max(offset + RECORD_HEADER_BYTES + length);
+    }
+    Some(end)
 }
 
 /// Returns the path with the stem of `other` and the extension of `path`. Both are parts of sets.

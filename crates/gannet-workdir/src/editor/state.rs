@@ -20,6 +20,7 @@ const SCHEMA: Schema = Schema {
         CREATE TABLE private_files (
             path TEXT PRIMARY KEY, size INTEGER NOT NULL, mtime_ns INTEGER NOT NULL, digest BLOB NOT NULL
         ) WITHOUT ROWID;
+        CREATE TABLE properties (path TEXT PRIMARY KEY, properties BLOB NOT NULL);
         CREATE TABLE notices (id INTEGER PRIMARY KEY, time INTEGER NOT NULL, path TEXT NOT NULL, text TEXT NOT NULL);"],
     migrations: &[],
     is_durable: true,
@@ -118,6 +119,41 @@ impl EditorState {
         self.0.write(|connection| {
             let text = format!("DELETE FROM private_files WHERE {WITHIN_CONDITION}");
             Ok(connection.execute(&text, [prefix.as_str()]).map(drop)?)
+        })
+    }
+
+    pub fn list_properties(&self, prefix: Option<&TreePath>) -> Result<Vec<(TreePath, Vec<u8>)>> {
+        self.0.read(|connection| {
+            let text = format!("SELECT * FROM properties WHERE {WITHIN_CONDITION}");
+            let mut query = connection.prepare_cached(&text)?;
+            let rows = query.query_map([prefix.map(TreePath::as_str)], |row| {
+                Ok((
+                    TreePath::new_unchecked(row.get::<_, String>(0)?),
+                    row.get(1)?,
+                ))
+            })?;
+            Ok(rows.collect::<rusqlite::Result<_>>()?)
+        })
+    }
+
+    /// Removes the properties at or below each of `cleared`, and then stores `rows`.
+    pub fn write_properties(
+        &self,
+        cleared: &[&TreePath],
+        rows: &[(TreePath, Vec<u8>)],
+    ) -> Result<()> {
+        self.0.write(|connection| {
+            for prefix in cleared {
+                let text = format!("DELETE FROM properties WHERE {WITHIN_CONDITION}");
+                connection.execute(&text, [prefix.as_str()])?;
+            }
+            for (path, bytes) in rows {
+                connection.execute(
+                    "REPLACE INTO properties VALUES (?1, ?2)",
+                    (path.as_str(), bytes),
+                )?;
+            }
+            Ok(())
         })
     }
 

@@ -137,43 +137,8 @@ impl Workdir {
         }: Range<u64>,
         digest: &Digest,
     ) -> io::Result<Result<bool>> {
-        let collect = |collector: &mut SecretCollector| {
-            let (mut file, mut head) = (file, Vec::new());
-            file.rewind()?;
-            file.take(HEAD_BYTES).read_to_end(&mut head)?;
-            let is_container = TEXT_CONTAINERS.iter().any(|(offset, signature)| {
-                head.get(*offset..)
-                    .is_some_and(|rest| rest.starts_with(signature))
-            });
-            if !head.contains(&0) || is_container || is_utf16(&head) {
-                // Only its first bytes show that a text is UTF-16.
-                let is_database = head.starts_with(gannet_merge::SQLITE_MAGIC);
-                let start = if is_utf16(&head) || is_database {
-                    0
-                } else {
-                    prefix_bytes.saturating_sub(WINDOW_OVERLAP_BYTES as u64)
-                };
-                file.seek(io::SeekFrom::Start(start))?;
-                let (source, mut offset, mut seek_result) = (file, 0, Ok(0));
-                let read_range = |offset, buffer: &mut [u8]| source.read_exact_at(buffer, offset);
-                visit_windows(source.take(size - start), &mut |text| {
-                    collector.search(text);
-                    if is_database {
-                        visit_page_joints(&read_range, text, offset, &mut |joint| {
-                            collector.search(joint)
-                        });
-                        // On Windows, a read at an offset moves the file's own.
-                        if seek_result.is_ok() {
-                            seek_result =
-                                file.seek(io::SeekFrom::Start(offset + text.len() as u64));
-                        }
-                        offset += text.len().saturating_sub(WINDOW_OVERLAP_BYTES) as u64;
-                    }
-                })?;
-                seek_result?;
-            }
-            search_members(collector, file, size)
-        };
+        let collect =
+            |collector: &mut SecretCollector| search_range(collector, file, prefix_bytes, size);
         let has_digest = || compute_prefix_digest(file, size).is_ok_and(|actual| actual == *digest);
         self.search_with_cache(path, digest, collect, has_digest)
     }
@@ -248,6 +213,68 @@ impl Workdir {
     fn get_refusal_path(&self, path: &str) -> PathBuf {
         (self.get_refusals_directory()).join(&blake3::hash(path.as_bytes()).to_hex()[..32])
     }
+}
+
+/// Returns whether a commit would skip `file`, which has `size` bytes, for a secret. The outer error is that of reading it.
+pub(crate) fn has_live_secret(
+    repository: &LocalRepository,
+    mut file: &File,
+    size: u64,
+) -> io::Result<Result<bool>> {
+    let mut collector = SecretCollector::default();
+    if size > MAX_UNCHUNKED_BYTES as u64 {
+        search_range(&mut collector, file, 0, size)?;
+    } else {
+        let mut content = Vec::new();
+        file.rewind()?;
+        file.read_to_end(&mut content)?;
+        search_bytes(&mut collector, &content);
+        search_members(&mut collector, Cursor::new(content), size)?;
+    }
+    Ok(find_live_secret(repository, collector.into_secrets()).map(|secret| secret.is_some()))
+}
+
+/// Searches `file`, which has `size` bytes, from about `prefix_bytes` on.
+fn search_range(
+    collector: &mut SecretCollector,
+    file: &File,
+    prefix_bytes: u64,
+    size: u64,
+) -> io::Result<()> {
+    let (mut file, mut head) = (file, Vec::new());
+    file.rewind()?;
+    file.take(HEAD_BYTES).read_to_end(&mut head)?;
+    let is_container = TEXT_CONTAINERS.iter().any(|(offset, signature)| {
+        head.get(*offset..)
+            .is_some_and(|rest| rest.starts_with(signature))
+    });
+    if !head.contains(&0) || is_container || is_utf16(&head) {
+        // Only its first bytes show that a text is UTF-16.
+        let is_database = head.starts_with(gannet_merge::SQLITE_MAGIC);
+        let start = if is_utf16(&head) || is_database {
+            0
+        } else {
+            prefix_bytes.saturating_sub(WINDOW_OVERLAP_BYTES as u64)
+        };
+        file.seek(io::SeekFrom::Start(start))?;
+        let (source, mut offset, mut seek_result) = (file, 0, Ok(0));
+        let read_range = |offset, buffer: &mut [u8]| source.read_exact_at(buffer, offset);
+        visit_windows(source.take(size - start), &mut |text| {
+            collector.search(text);
+            if is_database {
+                visit_page_joints(&read_range, text, offset, &mut |joint| {
+                    collector.search(joint)
+                });
+                // On Windows, a read at an offset moves the file's own.
+                if seek_result.is_ok() {
+                    seek_result = file.seek(io::SeekFrom::Start(offset + text.len() as u64));
+                }
+                offset += text.len().saturating_sub(WINDOW_OVERLAP_BYTES) as u64;
+            }
+        })?;
+        seek_result?;
+    }
+    search_members(collector, file, size)
 }
 
 fn search_members(

@@ -400,7 +400,8 @@ impl FileManager<'_> {
         let load_received_target = |target| -> Result<_> {
             let target = PathVersions::load(repository, target)?;
             let received = (target.history.0.iter().rev()).filter(|(id, version)| {
-                version.device != own_key && is_unseen((target.files[id].0, id.depth))
+                (version.device != own_key || target.editors.contains_key(id))
+                    && is_unseen((target.files[id].0, id.depth))
             });
             let ids = Vec::from_iter(received.map(|(id, _)| *id));
             // With another extension, only a file that may be a database counts, whatever it was before.
@@ -445,7 +446,9 @@ impl FileManager<'_> {
         }
         let find_own_version = |versions: &PathVersions| {
             (versions.history.0.iter())
-                .rfind(|(_, version)| version.device == own_key)
+                .rfind(|(id, version)| {
+                    version.device == own_key && !versions.editors.contains_key(id)
+                })
                 .map(|(id, _)| *id)
         };
         // The merge of a later version by this device checks the files that precede it.

@@ -134,7 +134,8 @@ impl<'a> AncestryCache<'a> {
     ) -> Result<Vec<VersionId>> {
         let mut devices = BTreeMap::<_, Vec<VersionId>>::new();
         for (id, version) in &versions.history.0 {
-            devices.entry(version.device).or_default().push(*id);
+            let editor = versions.editors.get(id);
+            (devices.entry((version.device, editor)).or_default()).push(*id);
         }
         let mut latest = BTreeSet::new();
         // Each operation of a device descends from its earlier ones, which permits a binary search.

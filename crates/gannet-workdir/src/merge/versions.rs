@@ -61,6 +61,8 @@ pub(super) struct PathVersions<'a> {
     recreations: Vec<(VersionId, Vec<VersionId>)>,
     /// The versions that ended a conflict.
     pub resolutions: BTreeSet<VersionId>,
+    /// The gateway client that each version came from, if any. Its device has only signed it.
+    pub editors: BTreeMap<VersionId, String>,
     /// The absent versions that a partial merge leaves out. It is cancelled when one of them arrives.
     pub awaited: Vec<VersionId>,
     /// The paths of the versions that [`Self::add_other_files`] put into `files`.
@@ -109,7 +111,7 @@ impl<'a> PathVersions<'a> {
     pub fn load(repository: &'a LocalRepository, path: &'a TreePath) -> Result<Self, LocalError> {
         let (mut history, mut files) = (History::default(), BTreeMap::new());
         let (mut deletions, mut resolutions) = (Vec::new(), BTreeSet::new());
-        let mut roots = Vec::new();
+        let (mut roots, mut editors) = (Vec::new(), BTreeMap::new());
         let options = LogOptions {
             path: Some(path.clone()),
             ..LogOptions::default()
@@ -137,9 +139,7 @@ impl<'a> PathVersions<'a> {
                 roots.extend(parents.is_empty().then_some((id, entry.locator)));
                 let version = Version {
                     parents,
-                    author: Some(entry.author_name)
-                        .filter(|name| !name.is_empty())
-                        .unwrap_or_else(|| format!("{key:.12}")),
+                    author: entry.format_author(),
                     device: key.0,
                     digest: *file.content.to_ref().get_digest(),
                     provenance: match payload.find_lineage(index) {
@@ -156,6 +156,7 @@ impl<'a> PathVersions<'a> {
                         .starts_with(RESOLUTION_MESSAGE_PREFIX)
                         .then_some(id),
                 );
+                editors.extend(entry.get_editor().map(|name| (id, name.to_owned())));
                 history.0.insert(id, version);
                 files.insert(id, (entry.locator.id, file.clone()));
             }
@@ -172,6 +173,7 @@ impl<'a> PathVersions<'a> {
             deletions,
             recreations: Vec::new(),
             resolutions,
+            editors,
             awaited: Vec::new(),
             other_files: Vec::new(),
             other_paths: Vec::new(),

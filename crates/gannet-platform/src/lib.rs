@@ -4,6 +4,7 @@
 
 #![allow(unsafe_code)]
 
+mod concurrent;
 pub mod filesystem;
 mod flush;
 mod memory;
@@ -22,6 +23,7 @@ pub mod vfs;
 #[cfg(windows)]
 mod windows;
 
+pub use concurrent::map_chunks_concurrently;
 pub use flush::*;
 pub use memory::measure_memory_bytes;
 pub use names::*;

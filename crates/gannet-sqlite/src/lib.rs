@@ -398,13 +398,9 @@ impl Database {
         })
     }
 
-    /// Commits no change if the write-ahead log is empty. The first commit to a log flushes its header and its directory.
-    pub fn start_wal(&self) -> Result<(), DatabaseError> {
-        let wal = fs::metadata(self.get_sibling_path("-wal"));
-        if !wal.is_ok_and(|wal| wal.len() == 0) {
-            return Ok(());
-        }
-        self.write(|connection| {
+    /// Commits no change, which starts a write-ahead log. The first commit to a log flushes its header and its directory.
+    fn start_wal(&self) -> Result<(), DatabaseError> {
+        self.write_recomputable(|connection| {
             Ok(connection.pragma_update(None, "user_version", get_version(connection)?)?)
         })
     }
@@ -595,6 +591,12 @@ impl Drop for Database {
             for connection in self.readers.get_mut().iter().chain(&*self.writer.lock()) {
                 // On failure the log stays, and the next process tries again.
                 let _ = connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false);
+            }
+            self.readers.get_mut().clear();
+            self.release_memory();
+            // This takes two flushes off the next user's first commit, which otherwise starts the log.
+            if !fs::exists(self.get_sibling_path("-wal")) && fs::exists(&self.path) {
+                let _ = self.start_wal();
             }
         }
     }

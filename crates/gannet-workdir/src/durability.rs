@@ -81,32 +81,34 @@ impl Workdir {
     }
 
     /// Like [`Self::sync_paths`], as a part of `flush`.
-    pub(super) fn sync_paths_with(&self, flush: &Flush, paths: &[&TreePath]) -> SyncFailures {
-        let (mut failures, parents) = (SyncFailures::new(), list_all_parents(paths));
-        let mut errors = BTreeMap::new();
-        // The directories whose files need no call of their own.
-        let mut covered = BTreeSet::new();
-        for parent in parents {
+    pub(super) fn sync_paths_with<'a>(&self, flush: &Flush, paths: &[&'a TreePath]) -> SyncFailures {
+        // Returns `parent` with whether its files need no call of their own.
+        let sync_directory = |&parent: &&'a str| {
+            let mut is_covered = false;
             let result = self.root.open_descendant(parent).and_then(|directory| {
-                if flush.cover_directory(directory.as_handle()) {
-                    covered.insert(parent);
-                }
+                is_covered = flush.cover_directory(directory.as_handle());
                 flush.sync_directory(directory.as_handle())
             });
-            errors.extend(ignore_impossible(result).err().map(|error| (parent, error)));
-        }
-        let mut directories = DirectoryCache::new(&self.root);
+            (parent, ignore_impossible(result).map(|()| is_covered))
+        };
+        let parents = flush.sync_chunks(&Vec::from_iter(list_all_parents(paths)), |parents| {
+            Vec::from_iter(parents.iter().map(sync_directory))
+        });
+        let parents = BTreeMap::from_iter(parents.into_iter().flatten());
         let sync = |file: &File| sync_file(file, |file| flush.sync_read_only_file(&**file));
-        for &path in paths {
-            let result = match covered.contains(split_path(path).0) {
-                true => Ok(()),
-                false => self.visit_content_files(&mut directories, path, sync),
-            };
-            let parent_error = list_parents(path).find_map(|parent| errors.get(parent));
-            if let Some(error) = parent_error.or(result.as_ref().err()) {
-                failures.insert(path.clone(), error.to_string());
-            }
-        }
+        let failures = flush.sync_chunks(paths, |paths| {
+            let mut directories = DirectoryCache::new(&self.root);
+            Vec::from_iter(paths.iter().filter_map(|&path| {
+                let result = match parents.get(split_path(path).0) {
+                    Some(Ok(true)) => Ok(()),
+                    _ => self.visit_content_files(&mut directories, path, sync),
+                };
+                let parent_error =
+                    list_parents(path).find_map(|parent| parents.get(parent)?.as_ref().err());
+                Some((path.clone(), parent_error.or(result.as_ref().err())?.to_string()))
+            }))
+        });
+        let mut failures = SyncFailures::from_iter(failures.into_iter().flatten());
         // A part that lost its record alone would be committed against another base than the rest of its set.
         let failed_sets: HashMap<_, _> = (failures.iter())
             .filter_map(|(path, error)| Some((FileSet::find(path)?, error)))

@@ -18,12 +18,12 @@ mod groups;
 mod moved_files;
 pub(super) mod recovery;
 
-use std::{io, ops::Range, path::PathBuf, thread};
+use std::{io, ops::Range, path::PathBuf};
 
 use gannet_core::{OperationId, codec::Writer};
 use gannet_local::tree::format_conflict_path;
 use gannet_model::{FileSet, STATE_DIRECTORY_NAME, TreePath, VersionRef};
-use gannet_platform::{FileUse, vfs::File};
+use gannet_platform::{FileUse, FlushRequest, map_chunks_concurrently, vfs::File};
 use gannet_workdir_rules::EarlierBases;
 
 use super::{
@@ -127,11 +127,6 @@ pub(super) struct Installer<'a> {
 }
 
 impl Workdir {
-    /// Makes the flushes that would otherwise delay the next checkout's journal.
-    pub fn prepare_checkout(&self) -> Result<()> {
-        Ok(self.state.start_wal()?)
-    }
-
     pub(super) fn get_staging_path(&self) -> PathBuf {
         (self.root_path.join(STATE_DIRECTORY_NAME)).join(STAGING_DIRECTORY_NAME)
     }
@@ -433,7 +428,11 @@ impl<'a> Installer<'a> {
             Ok(database) => database,
             Err(error) => return Ok(Err(error)),
         };
-        let mut result = database.update_in_place(slot, (old, replaced), new);
+        let mut result = match database.update_in_place(slot, (old, replaced), new) {
+            // The old record stays. The next commit flushes the file, and finds that it has the new version.
+            Ok(Err(error)) => return Ok(Err(error.into())),
+            result => result.map(drop),
+        };
         if result.is_ok() && new.stat.size < old.stat.size {
             result = database.sync_truncation().map_err(CheckoutError::from);
         }
@@ -461,14 +460,20 @@ impl<'a> Installer<'a> {
         let mut record = invalidate_stat(new.clone());
         record.stat.inode = database.get_inode();
         // Until the slot is renamed, recovery needs the schema cookie, which `finish_update` overwrites.
-        // The first sync keeps a deleted rollback journal from returning after power loss.
         let committed_name = format_committed_name(slot);
-        let marked = (directory.sync())
-            .and_then(|()| match self.staging.get_node(&committed_name) {
-                Ok(Some(_)) => Ok(()),
-                _ => (self.staging).rename_to_private(slot, &self.staging, &committed_name),
-            })
-            .and_then(|()| self.staging.sync());
+        let rename_slot = || match self.staging.get_node(&committed_name) {
+            Ok(Some(_)) => Ok(()),
+            _ => (self.staging).rename_to_private(slot, &self.staging, &committed_name),
+        };
+        let marked = match database.is_in_wal_mode() {
+            // A deleted log that returns after power loss has only what the main file has too.
+            true => rename_slot()
+                .and_then(|()| sync_directories(&[directory, &self.staging])),
+            // A deleted rollback journal that returns would undo the update.
+            false => sync_directories(&[directory])
+                .and_then(|()| rename_slot())
+                .and_then(|()| sync_directories(&[&self.staging])),
+        };
         if marked.is_ok() {
             database.finish_update(new);
         }
@@ -709,27 +714,9 @@ impl<'a> Installer<'a> {
                     result => result,
                 })
         };
-        let mut chunks =
-            names.chunks(MIN_REMOVALS_PER_THREAD.max(names.len().div_ceil(MAX_REMOVAL_THREADS)));
-        let first_chunk = chunks.next().unwrap_or_default();
-        thread::scope(|scope| {
-            let spawn = |chunk| {
-                (
-                    chunk,
-                    thread::Builder::new().spawn_scoped(scope, move || remove_files(chunk)),
-                )
-            };
-            let threads = Vec::from_iter(chunks.map(spawn));
-            remove_files(first_chunk)?;
-            threads
-                .into_iter()
-                .try_for_each(|(chunk, thread)| match thread {
-                    Ok(thread) => thread
-                        .join()
-                        .unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
-                    Err(_) => remove_files(chunk),
-                })
-        })
+        map_chunks_concurrently(names, MIN_REMOVALS_PER_THREAD, MAX_REMOVAL_THREADS, remove_files)
+            .into_iter()
+            .collect()
     }
 }
 
@@ -777,6 +764,13 @@ fn is_caused_by_edit(error: &io::Error) -> bool {
             error.kind(),
             io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidFilename
         )
+}
+
+/// Makes the entries of `directories` durable with one flush.
+fn sync_directories(directories: &[&Directory]) -> io::Result<()> {
+    let flush = FlushRequest::new(directories[0].as_handle(), directories.len()).wait();
+    (directories.iter()).try_for_each(|directory| flush.sync_directory(directory.as_handle()))?;
+    flush.finish()
 }
 
 /// Returns the name that `slot` gets once its database update has committed.

@@ -615,11 +615,6 @@ impl State {
         Ok(self.database.sync_wal_with(|wal| flush.sync_data(wal))?)
     }
 
-    /// See [`Database::start_wal`].
-    pub fn start_wal(&self) -> Result<()> {
-        Ok(self.database.start_wal()?)
-    }
-
     /// Removes the earlier values of all rows from the write-ahead log.
     pub fn truncate_wal(&self) -> Result<()> {
         self.database.truncate_wal().map_err(Into::into)

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, thread};
 
 use gannet_core::{BlockId, RepositoryId, block::VerifiedBlock};
-use gannet_platform::FileExt;
+use gannet_platform::{FileExt, FlushIntent, FlushStage};
 use parking_lot::Mutex;
 use rusqlite::Connection;
 
@@ -167,6 +167,7 @@ impl BlockStore {
     ) -> Result<T, StoreError> {
         let get_length = |(_, block): &(_, VerifiedBlock)| block.as_bytes().len() as u64;
         let total_bytes: u64 = blocks.iter().map(get_length).sum();
+        let _intent = (total_bytes > 0).then(|| FlushIntent::start(FlushStage::Store, self.get_directory()));
         let stripe_count =
             (self.get_options().volumes.len()).min((total_bytes / MIN_STRIPE_BYTES) as usize);
         let volumes = match stripe_count {

@@ -5,9 +5,11 @@ use std::{
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
     thread::{self, JoinHandle},
+    time::Instant,
 };
 
 use gannet_core::{RepositoryId, Write};
+use gannet_platform::{FlushIntent, FlushStage};
 use parking_lot::{Condvar, Mutex};
 
 use super::{BatchResult, Shared, replay::ReplayMode};
@@ -47,6 +49,7 @@ struct ChannelState {
 struct Batch {
     writes: Vec<Write>,
     byte_count: usize,
+    submit_time: Instant,
     on_complete: Completion,
 }
 
@@ -86,7 +89,10 @@ impl WriteQueue {
             let thread = thread::Builder::new()
                 .name("store-writer".into())
                 .spawn(move || {
-                    while let Some(group) = channel.wait_for_group() {
+                    let directory = shared.log_path.parent().unwrap_or(&shared.log_path);
+                    while let Some(submit_time) = channel.wait_for_batch() {
+                        let intent = FlushIntent::start(FlushStage::Store, directory);
+                        let group = channel.gather_group(submit_time + intent.get_gather_time());
                         // A panic drops the group's completions, which its submitters see, and rolls back.
                         let _ = catch_unwind(AssertUnwindSafe(|| commit_group(&shared, group)));
                     }
@@ -117,14 +123,24 @@ impl Drop for WriteQueue {
 }
 
 impl Channel {
-    fn wait_for_group(&self) -> Option<Vec<Batch>> {
+    /// Returns when the oldest waiting batch was submitted, or `None` once the queue is closed and empty.
+    fn wait_for_batch(&self) -> Option<Instant> {
         let mut state = self.state.lock();
         self.has_work.wait_while(&mut state, |state| {
             state.batches.is_empty() && !state.is_closed
         });
+        state.batches.front().map(|batch| batch.submit_time)
+    }
+
+    /// Takes the next group. If that needs a flush, it first waits until `deadline` for further batches.
+    fn gather_group(&self, deadline: Instant) -> Vec<Batch> {
+        let mut state = self.state.lock();
+        if Instant::now() < deadline && state.batches.iter().any(Batch::has_segments) {
+            (self.has_work).wait_while_until(&mut state, |state| !state.is_closed, deadline);
+        }
         let group = take_group(&mut state.batches);
         state.queued_bytes -= group.iter().map(|batch| batch.byte_count).sum::<usize>();
-        (!group.is_empty()).then_some(group)
+        group
     }
 }
 
@@ -140,8 +156,13 @@ impl Batch {
         Self {
             byte_count: OVERHEAD_BYTES + writes.iter().map(weigh_write).sum::<usize>(),
             writes,
+            submit_time: Instant::now(),
             on_complete,
         }
+    }
+
+    fn has_segments(&self) -> bool {
+        (self.writes.iter()).any(|write| matches!(write, Write::Append { .. }))
     }
 
     fn iter_repositories(&self) -> impl Iterator<Item = &RepositoryId> {
@@ -225,6 +246,7 @@ mod tests {
                 segments: Vec::new(),
             }],
             byte_count,
+            submit_time: Instant::now(),
             on_complete: Box::new(drop),
         };
         let bulk = BULK_BATCH_BYTES;

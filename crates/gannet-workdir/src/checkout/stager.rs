@@ -60,6 +60,15 @@ enum FlushMode {
     AfterClose,
 }
 
+/// One call of a batch's first flush.
+enum FlushTarget {
+    Journal,
+    Staging,
+    Views,
+    /// A file of this slot, or without one the staged file itself.
+    Slot(usize, Option<File>),
+}
+
 /// One file to write.
 struct NewFile<'a> {
     job: &'a Job<'a>,
@@ -213,28 +222,43 @@ impl<'a> Stager<'a> {
             .filter(|entry| entry.is_view())
             .map(|entry| &entry.base);
         let views = ViewDescriptions::new(&workdir.repository, view_bases);
+        let mut targets = vec![FlushTarget::Journal, FlushTarget::Staging, FlushTarget::Views];
         let flush =
             FlushRequest::new(staging.as_handle(), slots.len() + views.count_files() + 2).wait();
-        let results = match &self.flush_mode {
+        match &self.flush_mode {
             FlushMode::KeepOpen(files) => {
                 let files = std::mem::take(&mut *files.lock()).into_iter();
-                Vec::from_iter(files.map(|(slot, file)| (slot, flush.sync_file(&*file))))
+                targets.extend(files.map(|(slot, file)| FlushTarget::Slot(slot, Some(file))));
             }
             FlushMode::AfterClose if !flush.cover_directory(staging.as_handle()) => {
-                let sync = |slot: usize| flush.sync_file(&*staging.open_file(&slot.to_string())?.0);
-                Vec::from_iter(slots.into_iter().map(|slot| (slot, sync(slot))))
+                targets.extend(slots.into_iter().map(|slot| FlushTarget::Slot(slot, None)));
             }
-            _ => Vec::new(),
+            _ => {}
+        }
+        let (describe_error, errors) = (
+            || workdir.describe_io("sync the new files of"),
+            Mutex::new(HashMap::new()),
+        );
+        let sync_target = |target: &FlushTarget| match target {
+            FlushTarget::Journal => Ok(workdir.state.sync_with(&flush)?),
+            FlushTarget::Staging => {
+                (flush.sync_directory(staging.as_handle())).map_err(describe_error())
+            }
+            FlushTarget::Views => views.sync_with(&flush),
+            FlushTarget::Slot(slot, file) => {
+                let result = match file {
+                    Some(file) => flush.sync_file(&**file),
+                    None => (staging.open_file(&slot.to_string()))
+                        .and_then(|(file, _)| flush.sync_file(&*file)),
+                };
+                (errors.lock()).extend(result.err().map(|error| (*slot, error)));
+                Ok(())
+            }
         };
-        let describe_error = || workdir.describe_io("sync the new files of");
-        (flush.sync_directory(staging.as_handle())).map_err(describe_error())?;
-        views.sync_with(&flush)?;
-        workdir.state.sync_with(&flush)?;
+        let results = flush.sync_chunks(&targets, |chunk| chunk.iter().try_for_each(sync_target));
+        Result::<()>::from_iter(results)?;
         flush.finish().map_err(describe_error())?;
-        Ok(results
-            .into_iter()
-            .filter_map(|(slot, result)| Some((slot, result.err()?)))
-            .collect())
+        Ok(errors.into_inner())
     }
 
     fn stage_file(
@@ -352,10 +376,14 @@ impl<'a> Stager<'a> {
         }
         match &self.flush_mode {
             // A record has vouched for the content of a moved file, so that is durable.
-            _ if is_moved
-                || self
-                    .installer
-                    .is_copied_in_place(&new.name, new.job.1.as_ref())? => {}
+            _ if is_moved => {}
+            mode if (self.installer).is_copied_in_place(&new.name, new.job.1.as_ref())? => {
+                if let (FlushMode::KeepOpen(files), Some((_, Some(database)))) = (mode, &new.job.1) {
+                    let digest = new.entry.content.get_digest();
+                    let cookie = self.workdir.stage_cookie(&new.name, database, digest)?;
+                    files.lock().extend(cookie.map(|file| (new.slot, file)));
+                }
+            }
             FlushMode::KeepOpen(files) => {
                 file.start_writeback(0..stat.size);
                 files.lock().push((new.slot, file));

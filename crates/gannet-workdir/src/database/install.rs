@@ -11,11 +11,11 @@ use gannet_platform::{
     vfs::{File, GuardedFile},
 };
 use gannet_workdir_rules::{Difference, RangeReader, may_reuse_keys, read_slice_range};
-use rusqlite::{MAIN_DB, OpenFlags, backup::Backup};
+use rusqlite::{MAIN_DB, OpenFlags, backup::Backup, config::DbConfig, wal::CheckpointMode};
 
 use super::{
     Database, Header, SideFile, VolatileFields, begin_reading, compute_digest, convert_error,
-    copy_pages, header::JOURNAL_MODE_RANGE, open_connection, overlay::hash_with_fields,
+    copy_pages, header::{JOURNAL_MODE_RANGE, SCHEMA_COOKIE_RANGE}, wal::read_word, open_connection, overlay::hash_with_fields,
     pairing::SideFiles,
 };
 use crate::{
@@ -39,6 +39,8 @@ pub struct ReplacedDatabase {
     pub(super) writable_page_bytes: Option<u64>,
     /// Its content and size, if single pages can be written.
     pub(super) patchable_version: Option<(ContentRef, u64)>,
+    /// The schema cookie in its main file, if SQLite can write to it.
+    pub(super) schema_cookie: Option<u32>,
 }
 
 impl ReplacedDatabase {
@@ -89,6 +91,7 @@ impl Database<'_> {
         let replaced = ReplacedDatabase {
             fields: self.workdir.find_volatile_fields(record),
             writable_page_bytes: header.map(|header| header.get_page_bytes()),
+            schema_cookie: header.map(|header| read_word(&header.0, SCHEMA_COOKIE_RANGE.start)),
             patchable_version: (is_writable && self.can_patch()?)
                 .then_some((record.content.clone(), stat.size)),
         };
@@ -98,12 +101,13 @@ impl Database<'_> {
 
     /// Durably replaces the pages with those of the staged file `slot`, which is the version of `new`,
     /// unless an application has committed since `old` was inspected. After an I/O error it may have committed.
+    /// The inner error says that it has committed, and is not known to be durable.
     pub fn update_in_place(
         &self,
         slot: &str,
         (old, replaced): (&CleanFile, &ReplacedDatabase),
         new: &Record,
-    ) -> Result<(), CheckoutError> {
+    ) -> Result<io::Result<()>, CheckoutError> {
         self.check_writers_lock()?;
         if self.file.get_use() != FileUse::Closed
             && self
@@ -123,6 +127,9 @@ impl Database<'_> {
                         .ok()?
                 });
         }
+        // A new log has no earlier frames from which a flush would have to separate its header, and
+        // the checkpoint flushes it anyway.
+        let defers_flush = self.is_in_wal_mode() && self.get_stat(SideFile::Wal)?.is_none();
         let mut target = (self.connect(OpenFlags::SQLITE_OPEN_READ_WRITE)).map_err(convert_busy)?;
         // A connection in TRUNCATE or PERSIST mode keeps its journal open.
         if !self.workdir.get_semantics().can_remove_open_files
@@ -132,8 +139,50 @@ impl Database<'_> {
                 .map_err(convert_error)
                 .map_err(convert_busy)?;
         }
+        if defers_flush {
+            (target.execute_batch("PRAGMA synchronous = OFF; PRAGMA wal_autocheckpoint = 0"))
+                .map_err(convert_error)
+                .map_err(convert_busy)?;
+        }
+        let result = self.write_pages(&mut target, slot, (old, replaced), new);
+        let flush_result = match defers_flush {
+            true => self.checkpoint_wal(&target),
+            false => Ok(()),
+        };
+        result.map(|()| flush_result)
+    }
+
+    /// Ends any transaction of `connection`, turns its flushes on, and makes its commit durable.
+    fn checkpoint_wal(&self, connection: &rusqlite::Connection) -> io::Result<()> {
+        // Closing the connection must not checkpoint without flushes.
+        let option = DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE;
+        let previous_value = connection.db_config(option).map_err(convert_error)?;
+        let statement = match connection.is_autocommit() {
+            true => "PRAGMA synchronous = FULL",
+            false => "ROLLBACK; PRAGMA synchronous = FULL",
+        };
+        (connection.set_db_config(option, true).and_then(|_| connection.execute_batch(statement)))
+            .and_then(|()| connection.set_db_config(option, previous_value))
+            .map_err(convert_error)?;
+        // It is opened first, so that it reports a write error of the checkpoint's flush too.
+        let (wal, _) = (self.directory).open_file(&SideFile::Wal.format_name(self.name))?;
+        match connection.wal_checkpoint_v2(Some("main"), CheckpointMode::PASSIVE) {
+            Ok((frame_count, copied_count)) if frame_count == copied_count => Ok(()),
+            // A reader or a full disk keeps the commit in the log.
+            _ => wal.sync_read_only().and_then(|()| self.directory.sync()),
+        }
+    }
+
+    /// Commits the pages of the staged file `slot` through `target`.
+    fn write_pages(
+        &self,
+        target: &mut rusqlite::Connection,
+        slot: &str,
+        (old, replaced): (&CleanFile, &ReplacedDatabase),
+        new: &Record,
+    ) -> Result<(), CheckoutError> {
         if self.workdir.is_patch(slot)? {
-            return self.apply_patch(&target, slot, (old, replaced), new);
+            return self.apply_patch(target, slot, (old, replaced), new);
         }
         let staged = File::open(self.workdir.get_staging_path().join(slot))?;
         match Header::read(&staged)? {
@@ -143,9 +192,9 @@ impl Database<'_> {
                     && replaced.accepts_patch(&header, new.stat.size) =>
             {
                 let source = (slot, &staged, header.get_page_bytes());
-                self.write_all_pages(&target, source, (old, replaced), new)
+                self.write_all_pages(target, source, (old, replaced), new)
             }
-            _ => self.copy_all_pages(&mut target, slot, (old, replaced), new),
+            _ => self.copy_all_pages(target, slot, (old, replaced), new),
         }
     }
 
@@ -239,6 +288,10 @@ impl Database<'_> {
             .records
             .push((TreePath::new_unchecked(self.path), Some(record)));
         self.workdir.state.apply(&update).map_err(io::Error::other)
+    }
+
+    pub fn is_in_wal_mode(&self) -> bool {
+        matches!(Header::read(&self.file), Ok(Some(header)) if header.0[JOURNAL_MODE_RANGE] == [2, 2])
     }
 
     pub fn get_inode(&self) -> u64 {

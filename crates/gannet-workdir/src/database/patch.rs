@@ -9,7 +9,7 @@ use std::{
     path::PathBuf,
 };
 
-use gannet_content::{ChangedPages, ContentError, ReadAt, read_blocks};
+use gannet_content::{ChangedPages, ContentError, Digest, ReadAt, read_blocks};
 use gannet_local::{FileEntry, RepositoryBlocks};
 use gannet_model::{BlockContent, ContentRef};
 use gannet_platform::{
@@ -174,10 +174,38 @@ impl Workdir {
         self.get_staging_path().join(format!("{slot}.cookie"))
     }
 
-    /// Durably records the schema cookie that the update from `slot` is about to commit.
-    fn write_cookie(&self, slot: &str, cookie: u32) -> io::Result<()> {
+    /// Records the schema cookie that the update of `replaced` from `slot` to the version with `digest` is
+    /// expected to commit. The caller flushes the returned file with the journal.
+    pub(crate) fn stage_cookie(
+        &self,
+        slot: &str,
+        replaced: &ReplacedDatabase,
+        digest: &Digest,
+    ) -> io::Result<Option<File>> {
+        (replaced.schema_cookie)
+            .map(|old_cookie| self.create_cookie_file(slot, derive_cookie(old_cookie, digest)))
+            .transpose()
+    }
+
+    fn create_cookie_file(&self, slot: &str, cookie: u32) -> io::Result<File> {
         let mut file = File::create(self.get_cookie_path(slot))?;
         file.write_all(&cookie.to_be_bytes())?;
+        Ok(file)
+    }
+
+    /// Returns the cookie that is recorded for `slot`. Power loss can leave zeros in its place.
+    fn read_cookie(&self, slot: &str) -> io::Result<Option<u32>> {
+        let bytes = convert_absence(fs::read(self.get_cookie_path(slot)))?;
+        let cookie = bytes.and_then(|bytes| Some(u32::from_be_bytes(bytes.try_into().ok()?)));
+        Ok(cookie.filter(|cookie| *cookie != 0))
+    }
+
+    /// Durably records the schema cookie that the update from `slot` is about to commit, unless it was staged.
+    fn write_cookie(&self, slot: &str, cookie: u32) -> io::Result<()> {
+        if self.read_cookie(slot)? == Some(cookie) {
+            return Ok(());
+        }
+        let file = self.create_cookie_file(slot, cookie)?;
         let staging = Directory::open(&self.get_staging_path())?;
         let flush = FlushRequest::new(staging.as_handle(), 2).wait();
         flush.sync_file(&*file)?;
@@ -210,8 +238,7 @@ impl Database<'_> {
     /// Returns whether the schema cookie proves that the pages in `slot` were committed, whatever
     /// applications have committed since.
     pub(super) fn has_committed_patch(&self, slot: &str) -> io::Result<bool> {
-        let bytes = convert_absence(fs::read(self.workdir.get_cookie_path(slot)))?;
-        let Some(patch_cookie) = bytes.and_then(|bytes| bytes.try_into().ok()) else {
+        let Some(patch_cookie) = self.workdir.read_cookie(slot)? else {
             return Ok(false);
         };
         let cookie = match self.has_unlocked_wal()? {
@@ -220,7 +247,7 @@ impl Database<'_> {
                 .ok_or(io::ErrorKind::InvalidData)?,
             false => self.read_with_flags(|flags| begin_reading(&self.connect(flags)?))? as u32,
         };
-        Ok(cookie.wrapping_sub(u32::from_be_bytes(patch_cookie)) <= MAX_SCHEMA_CHANGE_COUNT)
+        Ok(cookie.wrapping_sub(patch_cookie) <= MAX_SCHEMA_CHANGE_COUNT)
     }
 
     /// Commits the patch in `slot` through `connection`, if the database has the version `old` and
@@ -320,9 +347,8 @@ impl Database<'_> {
             first_page[range.clone()].copy_from_slice(&header[range]);
         }
         first_page[28..32].copy_from_slice(&page_count.to_be_bytes());
-        // A schema change adds 1 to the cookie, so a large pseudorandom increment identifies this commit.
-        let increment = (1 << 30) + (read_word(new.content.get_digest(), 0) >> 1);
-        let cookie = read_word(header, SCHEMA_COOKIE_RANGE.start).wrapping_add(increment);
+        let old_cookie = read_word(header, SCHEMA_COOKIE_RANGE.start);
+        let cookie = derive_cookie(old_cookie, new.content.get_digest());
         self.workdir.write_cookie(slot, cookie)?;
         first_page[SCHEMA_COOKIE_RANGE].copy_from_slice(&cookie.to_be_bytes());
         let sql = "INSERT INTO temp.pages (pgno, data) VALUES (?, ?)";
@@ -356,6 +382,12 @@ impl ReplacedDatabase {
     pub(super) fn accepts_patch(&self, header: &Header, size: u64) -> bool {
         header.is_valid_for(size) && self.writable_page_bytes == Some(header.get_page_bytes())
     }
+}
+
+/// Returns the schema cookie that follows `old_cookie` in an update to the version with `digest`. A schema
+/// change adds 1 to the cookie, so a large pseudorandom increment identifies that update.
+fn derive_cookie(old_cookie: u32, digest: &Digest) -> u32 {
+    old_cookie.wrapping_add((1 << 30) + (read_word(digest, 0) >> 1))
 }
 
 /// Returns the concatenated pages of `changes`. What they share with `old_state` is read from there.

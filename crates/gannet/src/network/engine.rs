@@ -149,7 +149,7 @@ impl Engine {
         Arc::new_cyclic(|engine| Self {
             device: device.clone(),
             remotes: RemoteSet::new(node.clone(), settings),
-            workers: Workers::new(engine.clone()),
+            workers: Workers::new(engine.clone(), device.get_home()),
             observer,
             members_changed: Notify::new(),
             results_changed: Notify::new(),

@@ -6,11 +6,13 @@ mod pass;
 use std::{
     collections::{BTreeMap, VecDeque},
     mem::take,
+    path::Path,
     sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
 use gannet_core::RepositoryId;
+use gannet_platform::{FlushSharing, vfs::Directory};
 use gannet_transport::Stopwatch;
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Notify, time::sleep_until};
@@ -58,6 +60,8 @@ pub(super) struct Workers {
     /// Signalled when a thread finds the queue empty, or a pass has updated its tree.
     has_advanced: Notify,
     has_new_timer: Notify,
+    /// It outlasts the passes, so that arriving operations and blocks share their flush too.
+    _flush_sharing: Option<FlushSharing>,
 }
 
 #[derive(Default)]
@@ -129,8 +133,10 @@ impl Request {
 }
 
 impl Workers {
-    pub fn new(engine: Weak<Engine>) -> Self {
+    pub fn new(engine: Weak<Engine>, home: &Path) -> Self {
         Self {
+            _flush_sharing: (Directory::open(home).ok())
+                .map(|home| FlushSharing::start(home.as_handle())),
             engine,
             runtime: Handle::current(),
             state: Mutex::default(),

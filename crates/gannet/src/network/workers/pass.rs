@@ -8,6 +8,7 @@ use std::{
 
 use gannet_core::{MemberState, RepositoryId, Role, transfer::BlockStorage};
 use gannet_node::driver::PartyKind;
+use gannet_platform::{FlushIntent, FlushStage};
 
 use super::Request;
 use crate::{
@@ -289,6 +290,9 @@ impl Pass<'_> {
                 false => self.close(),
             };
         }
+        let _intent = (self.open.repository.get_config().ok())
+            .and_then(|config| config.working_directory)
+            .map(|root| FlushIntent::start(FlushStage::Directory, &root));
         self.worker.has_changes |= request.needs_replay() || request.has_content;
         if let Some(commit) = &request.commit {
             self.commit(commit);
@@ -380,10 +384,7 @@ impl Pass<'_> {
             drop(self.open.repository.get_tree());
         }
         if self.engine.observer.uses_working_directories() && self.has_history() {
-            drop(
-                self.open
-                    .use_workdir(|workdir| Ok(workdir.prepare_checkout()?)),
-            );
+            drop(self.open.use_workdir(|_| Ok(())));
         }
     }
 

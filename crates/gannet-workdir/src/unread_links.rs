@@ -8,6 +8,7 @@
 
 use std::{
     collections::HashSet,
+    ffi::OsString,
     io,
     path::{Path, PathBuf},
 };
@@ -35,6 +36,10 @@ pub(super) const LINK_DIRECTORY_NAME: &str = "unread";
 const MARKER_EXTENSION: &str = "deleted";
 /// That of a link directory which another user created, and which only that user can empty.
 const FOREIGN_EXTENSION: &str = "foreign";
+/// Listing this many names costs about as much as the lookups and removals for one path.
+const LISTED_NAMES_PER_PATH: usize = 16;
+/// A listing reads hundreds of names at a time.
+const MIN_LISTING_PATH_COUNT: usize = 64;
 
 /// What the metadata of a working file shows about its link.
 #[derive(Clone, Copy)]
@@ -159,29 +164,47 @@ impl UnreadLinks {
         if records.is_empty() || !self.has_directory() {
             return;
         }
+        let names = self.list_names_for(records.len());
+        let may_exist = |path: PathBuf| {
+            (names.as_ref().zip(path.file_name())).is_none_or(|(names, name)| names.contains(name))
+        };
         for (path, record) in records {
-            let is_marker_current = record.as_ref().is_some_and(|new| {
+            let is_marker_current = |new: &Record| {
                 self.has_deletion_marker(path).unwrap_or(true)
                     && get_old_record(path).is_some_and(|old| {
                         old.content.get_digest() == new.content.get_digest()
                             && [old.stat, old.stat.to_untrusted()].contains(&new.stat)
                     })
-            });
-            if !is_marker_current {
+            };
+            if may_exist(self.get_marker_path(path))
+                && !record.as_ref().is_some_and(is_marker_current)
+            {
                 let _ = fs::remove_file(self.get_marker_path(path));
             }
-            let is_current = record.as_ref().is_some_and(|record| {
+            let is_current = |record: &Record| {
                 (!record.earlier_bases.is_empty() || record.is_database())
                     && !self.is_absent(path, record.stat.inode)
-            });
-            if !is_current {
+            };
+            if may_exist(self.get_link_path(path)) && !record.as_ref().is_some_and(is_current) {
                 self.remove(path);
             }
         }
     }
 
+    /// Returns the names of all links and markers, unless looking up those of `path_count` paths is cheaper.
+    fn list_names_for(&self, path_count: usize) -> Option<HashSet<OsString>> {
+        let max_count = path_count * LISTED_NAMES_PER_PATH;
+        let entries =
+            (path_count >= MIN_LISTING_PATH_COUNT).then(|| fs::read_dir(&self.directory))?;
+        let names = (entries.ok()?.take(max_count)).map(|entry| Some(entry.ok()?.file_name()));
+        (names.collect::<Option<HashSet<_>>>()).filter(|names| names.len() < max_count)
+    }
+
     /// Creates the directory for the owner of `.gannet/`, also if root runs the command.
     fn create_directory(&self) -> io::Result<()> {
+        if fs::is_dir(&self.directory) {
+            return Ok(());
+        }
         fs::create_private_directory(&self.directory)?;
         // Some file systems have no owners.
         let _ = fs::inherit_directory_owner(&self.directory);
@@ -291,7 +314,7 @@ impl Workdir {
             .collect()
     }
 
-    fn should_link(&self, earlier_bases: &EarlierBases) -> bool {
+    pub(super) fn should_link(&self, earlier_bases: &EarlierBases) -> bool {
         self.get_semantics().reads_keep_access_times
             && !earlier_bases.is_empty()
             && self.has_access_times().unwrap_or(true)

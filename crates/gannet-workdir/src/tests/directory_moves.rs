@@ -138,3 +138,54 @@ fn edit_at_any_point_of_the_rename_survives() {
         );
     }
 }
+
+#[test]
+fn open_reader_and_hard_link_follow_the_rename() {
+    let [left, right] = receive_rename("new", |_, right| {
+        let outside_path = right.directory.path().join("link");
+        fs::hard_link(right.get_path("old/first/2"), outside_path).unwrap();
+        right.commit();
+    });
+    let directory = open_directory(&right, "old");
+    let reader = File::open(right.get_path("old/first/1")).unwrap();
+    right.checkout();
+    assert!(is_at_path(&directory, &right, "new"));
+    assert!(is_at_path(&reader, &right, "new/first/1"));
+    assert_eq!(io::read_to_string(reader).unwrap(), "first/1".repeat(1000));
+    assert_eq!(right.commit().operation_ids, []);
+    fs::write(right.directory.path().join("link"), "edit").unwrap();
+    converge(&right, &left);
+    assert_eq!(left.read_text("new/first/2").unwrap(), "edit");
+}
+
+/// A connection finds its journal by the path that it was opened with.
+#[cfg(target_os = "linux")]
+#[test]
+fn open_database_stays_until_it_is_closed() {
+    for journal_mode in ["DELETE", "WAL"] {
+        let open_database =
+            |replica: &Replica, path| rusqlite::Connection::open(replica.get_path(path)).unwrap();
+        let count_rows = |connection: &rusqlite::Connection| -> i64 {
+            (connection.query_row("SELECT count(*) FROM nests", [], |row| row.get(0))).unwrap()
+        };
+        let [left, right] = receive_rename("new", |left, right| {
+            let statements = format!(
+                "PRAGMA journal_mode = {journal_mode}; CREATE TABLE nests (id); INSERT INTO nests VALUES (1)"
+            );
+            (open_database(left, "old/first/nests.db").execute_batch(&statements)).unwrap();
+            converge(left, right);
+        });
+        let other_directory = open_directory(&right, "old/second");
+        let connection = open_database(&right, "old/first/nests.db");
+        assert_eq!(count_rows(&connection), 1);
+        let report = right.checkout();
+        let blocked = Vec::from_iter(report.blocked.iter().map(|file| file.path.as_str()));
+        assert_eq!(blocked, ["old/first/nests.db"], "{journal_mode}");
+        assert!(is_at_path(&other_directory, &right, "new/second"));
+        assert_eq!(count_rows(&open_database(&right, "new/first/nests.db")), 1);
+        (connection.execute_batch("INSERT INTO nests VALUES (2)")).unwrap();
+        drop(connection);
+        converge(&right, &left);
+        assert_eq!(count_rows(&open_database(&left, "old/first/nests.db")), 2);
+    }
+}

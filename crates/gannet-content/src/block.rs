@@ -358,6 +358,41 @@ pub(super) fn seal(
     encoding: u8,
 ) -> SealedBlock {
     let key = derive_key(secret, header, body_digest, encoding);
+    let block = encrypt(&key, header, body, encoding);
+    SealedBlock { block, key }
+}
+
+/// Returns the uncompressed data block of `chunk` under `key` that has `length` bytes, if any can.
+pub(super) fn seal_raw_chunk(chunk: &[u8], key: &[u8; 32], length: u64) -> Option<VerifiedBlock> {
+    let padding = match length == compute_exact_length(chunk) {
+        true => Padding::Exact,
+        false => Padding::Padded,
+    };
+    (chunk.len() <= MAX_CHUNK_BYTES)
+        .then(|| encrypt(key, &DATA_HEADER, chunk, RAW_ENCODING | padding.get_flag()))
+}
+
+/// Returns the content of the data block `block`, if [`seal_raw_chunk`] gives that block again.
+pub(super) fn open_raw_chunk(block: &VerifiedBlock, key: &[u8; 32]) -> Option<Vec<u8>> {
+    let (mut chunk, length) = (block.as_bytes().to_vec(), block.as_bytes().len() as u64);
+    if !chunk.starts_with(&DATA_HEADER)
+        || open(&mut chunk, DATA_HEADER.len(), key) != Ok(RAW_ENCODING)
+    {
+        return None;
+    }
+    chunk.drain(..DATA_HEADER.len());
+    // Another writer may pad differently.
+    let is_reproduced = length == compute_exact_length(&chunk)
+        || seal_raw_chunk(&chunk, key, length)?.get_id() == block.get_id();
+    is_reproduced.then_some(chunk)
+}
+
+/// Returns the length of the data block of `chunk` without compression and padding.
+fn compute_exact_length(chunk: &[u8]) -> u64 {
+    (DATA_HEADER.len() + chunk.len() + 1 + TAG_BYTES) as u64
+}
+
+fn encrypt(key: &[u8; 32], header: &[u8], body: &[u8], encoding: u8) -> VerifiedBlock {
     let padded_body;
     let body = if encoding & PADDED_FLAG == 0 {
         body
@@ -368,7 +403,7 @@ pub(super) fn seal(
     };
     let mut bytes = Vec::with_capacity(header.len() + body.len() + 1 + TAG_BYTES);
     bytes.extend_from_slice(header);
-    create_cipher(&key)
+    create_cipher(key)
         .seal_out_of_place_append(
             get_nonce(),
             Aad::from(header),
@@ -377,8 +412,7 @@ pub(super) fn seal(
             &mut bytes,
         )
         .expect("a block is far below the AES-GCM message limit");
-    let block = VerifiedBlock::new(bytes).expect("chunks and manifests fit in MAX_BLOCK_BYTES");
-    SealedBlock { block, key }
+    VerifiedBlock::new(bytes).expect("chunks and manifests fit in MAX_BLOCK_BYTES")
 }
 
 /// Calls `action` with the body of a data block for `chunk`, and with the body's encoding.

@@ -17,6 +17,7 @@ mod manifest;
 mod matcher;
 #[cfg(any(test, fuzzing))]
 mod memory_blocks;
+mod plain;
 mod pool;
 mod random_access;
 mod reader;
@@ -41,6 +42,7 @@ pub use local_copy::{ReadAt, read_from_local_copy};
 pub use matcher::ChunkMatcher;
 #[cfg(any(test, fuzzing))]
 pub(crate) use memory_blocks::MemoryBlocks;
+pub use plain::{list_plain_children, open_plain_chunk, read_missing_chunks, seal_plain_chunk};
 pub use pool::{get_thread_pool, set_thread_pool};
 pub use random_access::ContentIndex;
 pub use reader::read_blocks;

@@ -22,6 +22,7 @@ use crate::{
     notifier::{ChangeOrigin, HomeListener, Notifier},
     registry::Registry,
     replica::DeviceReplica,
+    repository::plain_files::DeviceHooks,
     tree::TreeIndex,
 };
 
@@ -34,9 +35,9 @@ const MAX_PREFETCHED_TREES: usize = 2;
 ///
 /// Every call blocks. The key and the stores are opened, or created, on first use.
 #[derive(Clone)]
-pub struct LocalDevice(Arc<DeviceParts>);
+pub struct LocalDevice(pub(crate) Arc<DeviceParts>);
 
-struct DeviceParts {
+pub(crate) struct DeviceParts {
     home: Home,
     hooks: &'static dyn WorkdirHooks,
     registry: Registry,
@@ -174,12 +175,17 @@ impl LocalDevice {
         self.0.block_store.get_or_create(|| {
             self.0.home.create()?;
             let directory = self.0.home.get_block_directory();
-            let options = BlockStoreOptions {
-                defers_index_flushes: true,
-                ..BlockStoreOptions::default()
-            };
-            Ok(BlockStore::open(&directory, options)?)
+            Ok(BlockStore::open(&directory, self.create_block_options())?)
         })
+    }
+
+    /// Returns the options of this device's block store.
+    pub fn create_block_options(&self) -> BlockStoreOptions {
+        BlockStoreOptions {
+            defers_index_flushes: true,
+            plain_file_hooks: Some(Arc::new(DeviceHooks(Arc::downgrade(&self.0)))),
+            ..BlockStoreOptions::default()
+        }
     }
 
     /// Creates a repository, offline. It does not touch `options.working_directory`.

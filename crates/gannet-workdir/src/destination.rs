@@ -305,11 +305,12 @@ impl<'a> Destinations<'a> {
             changed.len() + usize::from(staging.is_some()),
         )
         .wait();
-        let sync_directory = |path: &Option<&String>| match path.map(|path| root.open_descendant(path)) {
-            Some(Err(error)) if is_absent(&error) => Ok(()),
-            Some(directory) => flush.sync_directory(directory?.as_handle()),
-            None => staging.map_or(Ok(()), |staging| flush.sync_directory(staging.as_handle())),
-        };
+        let sync_directory =
+            |path: &Option<&String>| match path.map(|path| root.open_descendant(path)) {
+                Some(Err(error)) if is_absent(&error) => Ok(()),
+                Some(directory) => flush.sync_directory(directory?.as_handle()),
+                None => staging.map_or(Ok(()), |staging| flush.sync_directory(staging.as_handle())),
+            };
         let paths = Vec::from_iter(changed.iter().map(Some).chain([None]));
         let results = flush.sync_chunks(&paths, |paths| paths.iter().try_for_each(sync_directory));
         let synced = io::Result::<()>::from_iter(results).and_then(|()| flush.finish());

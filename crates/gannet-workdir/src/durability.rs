@@ -81,7 +81,11 @@ impl Workdir {
     }
 
     /// Like [`Self::sync_paths`], as a part of `flush`.
-    pub(super) fn sync_paths_with<'a>(&self, flush: &Flush, paths: &[&'a TreePath]) -> SyncFailures {
+    pub(super) fn sync_paths_with<'a>(
+        &self,
+        flush: &Flush,
+        paths: &[&'a TreePath],
+    ) -> SyncFailures {
         // Returns `parent` with whether its files need no call of their own.
         let sync_directory = |&parent: &&'a str| {
             let mut is_covered = false;
@@ -105,7 +109,10 @@ impl Workdir {
                 };
                 let parent_error =
                     list_parents(path).find_map(|parent| parents.get(parent)?.as_ref().err());
-                Some((path.clone(), parent_error.or(result.as_ref().err())?.to_string()))
+                Some((
+                    path.clone(),
+                    parent_error.or(result.as_ref().err())?.to_string(),
+                ))
             }))
         });
         let mut failures = SyncFailures::from_iter(failures.into_iter().flatten());

@@ -467,8 +467,7 @@ impl<'a> Installer<'a> {
         };
         let marked = match database.is_in_wal_mode() {
             // A deleted log that returns after power loss has only what the main file has too.
-            true => rename_slot()
-                .and_then(|()| sync_directories(&[directory, &self.staging])),
+            true => rename_slot().and_then(|()| sync_directories(&[directory, &self.staging])),
             // A deleted rollback journal that returns would undo the update.
             false => sync_directories(&[directory])
                 .and_then(|()| rename_slot())
@@ -714,9 +713,14 @@ impl<'a> Installer<'a> {
                     result => result,
                 })
         };
-        map_chunks_concurrently(names, MIN_REMOVALS_PER_THREAD, MAX_REMOVAL_THREADS, remove_files)
-            .into_iter()
-            .collect()
+        map_chunks_concurrently(
+            names,
+            MIN_REMOVALS_PER_THREAD,
+            MAX_REMOVAL_THREADS,
+            remove_files,
+        )
+        .into_iter()
+        .collect()
     }
 }
 

@@ -42,6 +42,7 @@ mod merge;
 mod merge_recovery;
 mod notices;
 mod omitted;
+mod plain_files;
 mod plan;
 mod priorities;
 mod received_renames;

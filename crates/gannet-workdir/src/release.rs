@@ -117,6 +117,12 @@ impl Release {
                 _ => break,
             }
         }
+        // The plain file of a current version is its working file too.
+        for root in self.released_roots.difference(&current_roots) {
+            let parts = store.list_plain_parts(&id, root)?;
+            let parts = parts.iter().filter(|(part, _)| unused.contains(&part.id));
+            report.freed_bytes += parts.map(|(_, length)| length).sum::<u64>();
+        }
         if !dry_run && !self.released_roots.is_empty() {
             // Remotes are asked only about current versions.
             let (current, earlier): (Vec<_>, Vec<_>) = self

@@ -108,7 +108,7 @@ impl Workdir {
                     || !matches!(
                         self.state.unread_links.read_metadata(path, inode),
                         Ok(Some(_))
-                    ))
+                    ) && !self.has_plain_link(path, inode))
             {
                 inodes.insert(inode);
             }

@@ -213,6 +213,11 @@ impl FileManager<'_> {
         for file in &fitting {
             wants.push((compute_source(&file.path), create_want(&tree, file)?));
         }
+        let is_new = |file: &&SelectedFile| !wanted.contains(&file.content.root);
+        self.expect_plain_files(&tree, fitting.iter().filter(is_new))?;
+        if !changes.is_partial() {
+            self.pack_custodial_files()?;
+        }
         self.add_fallbacks(&tree, &fitting, wanted, &mut wants)?;
         let usage = self.estimate_usage(earlier_usage.unwrap_or_default(), &fitting)?;
         let state = (others.is_empty()).then(|| {

@@ -344,7 +344,11 @@ impl Device {
         let home = self.local.get_layout();
         home.create()?;
         let history = Store::repair(&home.get_history_directory())?;
-        let blocks = BlockStore::repair(&home.get_block_directory(), BlockStoreOptions::default())?;
+        let options = BlockStoreOptions {
+            defers_index_flushes: false,
+            ..self.local.create_block_options()
+        };
+        let blocks = BlockStore::repair(&home.get_block_directory(), options)?;
         let mut repaired = history.errors;
         repaired.extend(blocks.dropped_blocks.iter().map(describe_damaged_block));
         if blocks.is_index_rebuilt {

@@ -100,6 +100,23 @@ impl LocalRepository {
         Ok(())
     }
 
+    /// Stores as blocks the plain files that the earlier roots among `roots` reach, before this device becomes their custodian.
+    pub(crate) fn pack_reused_roots(&self, roots: &[BlockId]) -> Result<()> {
+        let (id, device) = (self.get_id(), self.get_device());
+        if roots.is_empty() || !device.get_block_store()?.has_plain_rows(&id)? {
+            return Ok(());
+        }
+        let positions = device.get_store()?.find_roots(&id, roots)?;
+        let reused =
+            (roots.iter().zip(positions)).filter_map(|(root, position)| position.map(|_| *root));
+        let store = device.get_block_store()?;
+        match store.pack_reachable_blocks(&id, &Vec::from_iter(reused)) {
+            // A rename must work on a full disk. The plain files stay this device's copies.
+            Err(error) if error.is_out_of_space() => Ok(()),
+            result => Ok(result.and_then(|()| store.remove_dropped_plain_files())?),
+        }
+    }
+
     /// Calls `action` with what this process remembers of the repository's content.
     pub fn use_content_cache<T>(&self, action: impl FnOnce(&mut crate::ContentCache) -> T) -> T {
         action(
@@ -178,7 +195,13 @@ impl Importer {
             Some((ContentRef::Blocks(content), size))
                 if !self.blocks.has_purged_content(content.root)? =>
             {
-                PreviousVersion::load(&self.blocks, content, size)
+                // An own version must not depend on a file that a program can write.
+                let RepositoryBlocks { store, repository } = &self.blocks;
+                match store.pack_reachable_blocks(repository, &[content.root]) {
+                    Err(error) if error.is_out_of_space() => Ok(PreviousVersion::default()),
+                    Err(error) => Err(error.into()),
+                    Ok(()) => PreviousVersion::load(&self.blocks, content, size),
+                }
             }
             _ => Ok(PreviousVersion::default()),
         }
@@ -198,13 +221,24 @@ impl Importer {
     }
 }
 
+impl Drop for Importer {
+    fn drop(&mut self) {
+        if let Err(error) = self.blocks.store.remove_dropped_plain_files() {
+            tracing::warn!(%error, "an unused plain file stays until the next `gannet verify`");
+        }
+    }
+}
+
 impl BlockSink for Importer {
     fn put_block(&self, block: &VerifiedBlock) -> Result<(), ContentError> {
         Ok(self.writer.put(block)?)
     }
 
     fn has_block(&self, id: &BlockId) -> Result<bool, ContentError> {
-        Ok(self.blocks.store.has_block(&self.blocks.repository, id)?)
+        Ok(self
+            .blocks
+            .store
+            .has_packed_block(&self.blocks.repository, id)?)
     }
 
     fn add_root(&self, root: Root) {

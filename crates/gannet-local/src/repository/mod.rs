@@ -7,6 +7,7 @@ mod couriers;
 mod excluded;
 mod inline_reader;
 mod json_file;
+pub(crate) mod plain_files;
 mod read;
 mod rebuilder;
 mod remotes;

@@ -233,6 +233,12 @@ impl RepositoryWriter {
             .map_err(LocalError::from)?;
         transaction.token_delta_roots = self.repository.0.token_delta_roots.lock().clone();
         let (value, segments) = finish(transaction)?;
+        let bodies = segments
+            .iter()
+            .flat_map(|segment| &segment.get_segment().bodies);
+        (self.repository).pack_reused_roots(&Vec::from_iter(
+            bodies.flat_map(|body| body.get_roots()).copied(),
+        ))?;
         if self.repository.append_segments(segments)? > 0
             || self.author.epoch_checkpoint != checkpoint
         {

@@ -58,9 +58,10 @@ impl BlockStore {
         self.write_repository(repository, |connection, number| {
             for block in blocks {
                 erase_damaged_copies(connection, repository, block)?;
-                let sealed_bytes = remove_sealed_block(connection, number, block)?;
-                removed.block_count += u64::from(sealed_bytes > 0);
-                removed.byte_count += sealed_bytes;
+                let other_bytes = remove_sealed_block(connection, number, block)?
+                    + self.remove_plain_block(connection, repository, block)?;
+                removed.block_count += u64::from(other_bytes > 0);
+                removed.byte_count += other_bytes;
                 if let Some(location) = index::remove_block(connection, repository, block)? {
                     removed.block_count += 1;
                     removed.byte_count += location.record.length;
@@ -78,6 +79,7 @@ impl BlockStore {
         for (pack, records) in packs.values() {
             self.free_records(repository, pack, records)?;
         }
+        self.remove_unused_plain_files(repository)?;
         Ok(removed)
     }
 
@@ -111,7 +113,8 @@ impl BlockStore {
     /// Checks the index and every block, and drops the damaged blocks. A corrupt index is a [`StoreError::Damaged`].
     pub fn verify(&self) -> Result<ScrubReport, StoreError> {
         self.get_index().check_integrity()?;
-        self.check_blocks(&mut None, u64::MAX, Err)
+        let mut report = self.check_blocks(&mut None, u64::MAX, Err)?;
+        self.check_plain_files(&mut report).map(|()| report)
     }
 
     /// Drops every damaged block, indexes every intact block in the packs, and rebuilds the index if it is corrupt.

@@ -6,6 +6,7 @@ pub(crate) mod dropped;
 pub(crate) mod index;
 mod maintenance;
 pub(crate) mod pack;
+mod plain;
 mod replacement;
 mod rescan;
 pub mod sealed;
@@ -32,6 +33,7 @@ use gannet_core::{
 use gannet_platform::FileExt;
 pub use maintenance::{BlockRepairReport, ScrubReport};
 use parking_lot::{Mutex, RwLock};
+pub use plain::{PlainFileHooks, PlainPart};
 pub use volume::VolumeStatus;
 pub use writer::BlockWriter;
 
@@ -68,6 +70,7 @@ const SCHEMA: Schema = Schema {
         Migration::Sql(sealed::GENERATION_UPGRADE),
         Migration::Sql(sealed::COPY_UPGRADE),
         Migration::Sql(transfer::watches::LACKING_COUNT_UPGRADE),
+        Migration::Sql(plain::PLAIN_UPGRADE),
     ],
     is_durable: true,
 };
@@ -93,6 +96,8 @@ pub struct BlockStoreOptions {
     /// Whether new blocks, roots, wants and acknowledgements enter the index without a flush of it.
     /// After power loss, the packs and the next sync restore them. It has no effect with `is_exclusive`.
     pub defers_index_flushes: bool,
+    /// Present on a device, which may keep received media in plain files.
+    pub plain_file_hooks: Option<Arc<dyn PlainFileHooks>>,
 }
 
 /// An amount of stored blocks.
@@ -123,6 +128,8 @@ struct Shared {
     /// Shared by the running commits of few bytes.
     small_commit_lock: RwLock<()>,
     damaged_block_count: AtomicU64,
+    /// The roots whose plain files have no rows, and are still to be removed.
+    dropped_plain_files: Mutex<Vec<(RepositoryId, BlockId)>>,
     /// The stored paths of the volumes that are configured, or that were online when the store was opened.
     expected_paths: OnceLock<Vec<String>>,
     /// By volume number, the time of its last failed write.
@@ -163,6 +170,7 @@ impl BlockStore {
             release_lock: Mutex::default(),
             small_commit_lock: RwLock::default(),
             damaged_block_count: AtomicU64::new(0),
+            dropped_plain_files: Mutex::default(),
             expected_paths: OnceLock::new(),
             write_failures: Mutex::default(),
             adopted_count: AtomicU64::new(0),
@@ -201,8 +209,18 @@ impl BlockStore {
         writer.flush()
     }
 
-    /// Returns whether the block is durably stored on an online volume.
+    /// Returns whether the block is durably stored on an online volume, or is in a plain file.
     pub fn has_block(
+        &self,
+        repository: &RepositoryId,
+        block: &BlockId,
+    ) -> Result<bool, StoreError> {
+        self.get_index()
+            .read(|connection| self.contains_block(connection, repository, block))
+    }
+
+    /// Like [`Self::has_block`], but a plain file does not count.
+    pub fn has_packed_block(
         &self,
         repository: &RepositoryId,
         block: &BlockId,
@@ -220,7 +238,7 @@ impl BlockStore {
         self.get_index().read(|connection| {
             blocks
                 .iter()
-                .map(|block| index::has_block(connection, repository, block))
+                .map(|block| self.contains_block(connection, repository, block))
                 .collect()
         })
     }
@@ -251,7 +269,7 @@ impl BlockStore {
     }
 
     /// Returns up to `limit` of the repository's block ids above `after`, in order, with their lengths.
-    /// It omits [sealed] blocks.
+    /// It omits [sealed] blocks and those in plain files.
     pub fn list_blocks(
         &self,
         repository: &RepositoryId,
@@ -272,13 +290,18 @@ impl BlockStore {
         self.get_index().read(index::get_usage)
     }
 
-    /// Returns what one repository holds on online volumes.
+    /// Returns what one repository holds on online volumes and in plain files.
     pub fn get_repository_usage(
         &self,
         repository: &RepositoryId,
     ) -> Result<BlockUsage, StoreError> {
-        self.get_index()
-            .read(|connection| index::get_repository_usage(connection, repository))
+        let packed = (self.get_index())
+            .read(|connection| index::get_repository_usage(connection, repository))?;
+        let plain = self.measure_plain_blocks(repository)?;
+        Ok(BlockUsage {
+            block_count: packed.block_count + plain.block_count,
+            byte_count: packed.byte_count + plain.byte_count,
+        })
     }
 
     /// Returns the directory of the index.
@@ -324,7 +347,10 @@ impl BlockStore {
                 .get_index()
                 .read(|connection| index::find_block(connection, repository, block))?;
             let Some(location) = location else {
-                return Ok(None);
+                return Ok(self.read_plain_block(repository, block)?.and_then(|block| {
+                    *buffer = block.into_bytes().into();
+                    check(buffer)
+                }));
             };
             if self.read_location(&location, buffer)?
                 && let Some(value) = check(buffer)

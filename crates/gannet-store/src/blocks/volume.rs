@@ -367,13 +367,21 @@ impl BlockStore {
         volume: &Volume,
         needed_bytes: u64,
     ) -> Result<u64, StoreError> {
-        let path = &volume.status.path;
+        self.measure_usable_bytes_at(&volume.status.path, needed_bytes)
+    }
+
+    /// Like [`Self::measure_usable_bytes`], for the disk of `path`.
+    pub(super) fn measure_usable_bytes_at(
+        &self,
+        path: &Path,
+        needed_bytes: u64,
+    ) -> Result<u64, StoreError> {
         let space = filesystem::DiskSpace::measure(path).with_path("measure", path)?;
         let reserve_bytes = (self.0.options.reserve_bytes).unwrap_or(space.get_reserve_bytes());
         match space.free_bytes.saturating_sub(reserve_bytes) {
             usable_bytes if usable_bytes >= needed_bytes => Ok(usable_bytes),
             _ => Err(StoreError::ReserveReached {
-                path: path.clone(),
+                path: path.into(),
                 free_bytes: space.free_bytes,
                 reserve_bytes,
             }),

@@ -82,7 +82,7 @@ impl BlockWriter {
     /// Like [`Self::put`] for another repository, so that several share one commit.
     fn put_into(&self, repository: &RepositoryId, block: &VerifiedBlock) -> Result<(), StoreError> {
         let id = block.get_id();
-        if self.store.has_block(repository, &id)? {
+        if self.store.has_packed_block(repository, &id)? {
             return Ok(());
         }
         let length = block.as_bytes().len() as u64;
@@ -167,7 +167,8 @@ impl BlockStore {
     ) -> Result<T, StoreError> {
         let get_length = |(_, block): &(_, VerifiedBlock)| block.as_bytes().len() as u64;
         let total_bytes: u64 = blocks.iter().map(get_length).sum();
-        let _intent = (total_bytes > 0).then(|| FlushIntent::start(FlushStage::Store, self.get_directory()));
+        let _intent =
+            (total_bytes > 0).then(|| FlushIntent::start(FlushStage::Store, self.get_directory()));
         let stripe_count =
             (self.get_options().volumes.len()).min((total_bytes / MIN_STRIPE_BYTES) as usize);
         let volumes = match stripe_count {

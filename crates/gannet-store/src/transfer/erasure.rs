@@ -119,7 +119,7 @@ impl BlockStore {
             // The recheck tells connected remotes of the loss.
             self.write_repository(&repository, mark_damaged)?;
         }
-        if !candidates.is_empty() {
+        if self.remove_unused_plain_files(&repository)? || !candidates.is_empty() {
             // The log has the prefixes of interrupted transfers, also of blocks that were completed later.
             self.get_index().truncate_wal()?;
         }
@@ -163,7 +163,7 @@ impl BlockStore {
         };
         let contains_all = |ids: &[BlockId]| {
             ids.iter().try_fold(true, |are_held, id| {
-                Ok(are_held && index::has_block(connection, repository, id)?)
+                Ok(are_held && self.contains_block(connection, repository, id)?)
             })
         };
         for base in DeltaChain::read(&root, read_block)?.bases {
@@ -244,15 +244,16 @@ pub(super) fn erase_block(
     if let Some(pack_number) = remove_dropped(connection, repository, block)? {
         mark_number_sparse(connection, pack_number)?;
     }
-    let sealed_bytes = remove_sealed_block(connection, number, block)?;
+    let other_bytes = remove_sealed_block(connection, number, block)?
+        + store.remove_plain_block(connection, repository, block)?;
     if store.get_options().is_spool {
         // Compaction would read the whole index of the spool, which is all content until that has moved.
         let spooled_bytes = release_spooled_block(connection, (repository, number), block)?;
-        return Ok(sealed_bytes + spooled_bytes.unwrap_or(0));
+        return Ok(other_bytes + spooled_bytes.unwrap_or(0));
     }
     let Some(location) = index::remove_block(connection, repository, block)? else {
-        return Ok(sealed_bytes);
+        return Ok(other_bytes);
     };
     mark_sparse(connection, &location.pack)?;
-    Ok(sealed_bytes + location.record.length)
+    Ok(other_bytes + location.record.length)
 }

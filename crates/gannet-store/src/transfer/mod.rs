@@ -419,7 +419,9 @@ impl BlockStorage for BlockStore {
                     | TransferUpdate::Acknowledge { is_held: false, .. }
             )
         });
-        let expired_remotes = self.commit_blocks(&batch.blocks, |connection| {
+        let blocks = self.write_plain_blocks(batch)?;
+        let expired_remotes = self.commit_blocks(&blocks.packed, |connection| {
+            blocks.index_plain_blocks(connection)?;
             let expired_remotes = self.apply_batch(connection, batch)?;
             needs_flush |= !expired_remotes.is_empty();
             if needs_flush {
@@ -430,6 +432,8 @@ impl BlockStorage for BlockStore {
         if needs_flush {
             self.get_index().sync_deferred().map_err(StoreError::from)?;
         }
+        // A failure only has those files stored twice.
+        drop(self.add_arrived_manifests(batch));
         Ok(expired_remotes)
     }
 }

@@ -208,6 +208,7 @@ impl<'a> BatchRunner<'a> {
         self.flush_steps(&batch.stager, &mut steps, &mut failures)?;
         if (failures.iter()).any(|(_, error)| matches!(error, CheckoutError::MissingContent)) {
             batch.stager.recheck_roots()?;
+            report.has_lost_content = true;
         }
         (batch.update.pending).extend(
             failures

@@ -21,6 +21,8 @@ pub struct CheckoutReport {
     pub out_of_space_count: usize,
     /// Whether it committed a database again, because its update would change ids that another file has.
     pub has_committed: bool,
+    /// Whether content that was complete has proved to lack a block, so that the wants are out of date.
+    pub has_lost_content: bool,
     root: std::path::PathBuf,
     /// The number of replaced or removed files whose blocks were stored first.
     pub(super) preserved_count: usize,
@@ -77,6 +79,7 @@ impl CheckoutReport {
             written_count: self.written_count + next.written_count,
             removed_count: self.removed_count + next.removed_count,
             has_committed: self.has_committed || next.has_committed,
+            has_lost_content: self.has_lost_content || next.has_lost_content,
             ..next
         }
     }

@@ -3,6 +3,7 @@
 use std::{
     collections::HashMap,
     io::{self, Write},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use gannet_content::{
@@ -48,6 +49,7 @@ pub(super) struct Stager<'a> {
     contents: &'a InlineContents<'a>,
     displacement: Option<Displacement>,
     progress: &'a ProgressCounter<'a>,
+    has_plain_links: AtomicBool,
 }
 
 /// When the staged files are flushed.
@@ -65,6 +67,8 @@ enum FlushTarget {
     Journal,
     Staging,
     Views,
+    /// The other names of the files that are stored once.
+    PlainFiles,
     /// A file of this slot, or without one the staged file itself.
     Slot(usize, Option<File>),
 }
@@ -107,6 +111,7 @@ impl<'a> Stager<'a> {
             contents,
             displacement: workdir.read_displacement()?,
             progress,
+            has_plain_links: false.into(),
         })
     }
 
@@ -222,7 +227,16 @@ impl<'a> Stager<'a> {
             .filter(|entry| entry.is_view())
             .map(|entry| &entry.base);
         let views = ViewDescriptions::new(&workdir.repository, view_bases);
-        let mut targets = vec![FlushTarget::Journal, FlushTarget::Staging, FlushTarget::Views];
+        let mut targets = vec![
+            FlushTarget::Journal,
+            FlushTarget::Staging,
+            FlushTarget::Views,
+        ];
+        targets.extend(
+            self.has_plain_links
+                .load(Relaxed)
+                .then_some(FlushTarget::PlainFiles),
+        );
         let flush =
             FlushRequest::new(staging.as_handle(), slots.len() + views.count_files() + 2).wait();
         match &self.flush_mode {
@@ -244,6 +258,7 @@ impl<'a> Stager<'a> {
             FlushTarget::Staging => {
                 (flush.sync_directory(staging.as_handle())).map_err(describe_error())
             }
+            FlushTarget::PlainFiles => workdir.sync_plain_directory(&flush),
             FlushTarget::Views => views.sync_with(&flush),
             FlushTarget::Slot(slot, file) => {
                 let result = match file {
@@ -300,8 +315,10 @@ impl<'a> Stager<'a> {
             .then(|| self.installer.take_moved_file(entry, name)))
         .flatten();
         let is_moved = moved.is_some();
+        let existing = moved.or_else(|| self.take_plain_file(new));
+        let has_content = existing.is_some();
         let create_file = || {
-            let file = moved.map_or_else(
+            let file = existing.map_or_else(
                 || self.installer.staging.create_file(name, entry.executable),
                 Ok,
             )?;
@@ -312,7 +329,7 @@ impl<'a> Stager<'a> {
             Ok(file)
         };
         let file = create_file().map_err(ContentError::Output)?;
-        match is_moved {
+        match has_content {
             true => self.progress.add_bytes(entry.size),
             false => self.write_content(new, &file, directories)?,
         }
@@ -328,6 +345,33 @@ impl<'a> Stager<'a> {
         }
         self.finish_file(new, file, is_moved)
             .map_err(ContentError::Output)
+    }
+
+    /// Returns the staged file, if the block store's own file could become that. After an error, copying it reports the cause.
+    fn take_plain_file(&self, new: &NewFile) -> Option<File> {
+        let (Some(Content::Blocks(content)), (_, None)) = (&new.content, new.job) else {
+            return None;
+        };
+        let (name, earlier_bases) = (&new.name, &new.inheritance.earlier_bases);
+        if !(self
+            .workdir
+            .link_plain_file((new.entry, content), earlier_bases, name))
+        .ok()?
+        {
+            return None;
+        }
+        // A database is updated in place, and the store's reads would release this process's locks on it.
+        let file = (self
+            .installer
+            .read_staged_fields(name, new.entry.size)
+            .is_none())
+        .then(|| self.installer.staging.open_file(name).ok())
+        .flatten();
+        match file {
+            Some(_) => self.has_plain_links.store(true, Relaxed),
+            None => _ = self.installer.staging.remove_file(name),
+        }
+        file.map(|(file, _)| file)
     }
 
     fn write_content(
@@ -378,7 +422,8 @@ impl<'a> Stager<'a> {
             // A record has vouched for the content of a moved file, so that is durable.
             _ if is_moved => {}
             mode if (self.installer).is_copied_in_place(&new.name, new.job.1.as_ref())? => {
-                if let (FlushMode::KeepOpen(files), Some((_, Some(database)))) = (mode, &new.job.1) {
+                if let (FlushMode::KeepOpen(files), Some((_, Some(database)))) = (mode, &new.job.1)
+                {
                     let digest = new.entry.content.get_digest();
                     let cookie = self.workdir.stage_cookie(&new.name, database, digest)?;
                     files.lock().extend(cookie.map(|file| (new.slot, file)));

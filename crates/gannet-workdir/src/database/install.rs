@@ -15,8 +15,12 @@ use rusqlite::{MAIN_DB, OpenFlags, backup::Backup, config::DbConfig, wal::Checkp
 
 use super::{
     Database, Header, SideFile, VolatileFields, begin_reading, compute_digest, convert_error,
-    copy_pages, header::{JOURNAL_MODE_RANGE, SCHEMA_COOKIE_RANGE}, wal::read_word, open_connection, overlay::hash_with_fields,
+    copy_pages,
+    header::{JOURNAL_MODE_RANGE, SCHEMA_COOKIE_RANGE},
+    open_connection,
+    overlay::hash_with_fields,
     pairing::SideFiles,
+    wal::read_word,
 };
 use crate::{
     Workdir,
@@ -161,9 +165,11 @@ impl Database<'_> {
             true => "PRAGMA synchronous = FULL",
             false => "ROLLBACK; PRAGMA synchronous = FULL",
         };
-        (connection.set_db_config(option, true).and_then(|_| connection.execute_batch(statement)))
-            .and_then(|()| connection.set_db_config(option, previous_value))
-            .map_err(convert_error)?;
+        (connection
+            .set_db_config(option, true)
+            .and_then(|_| connection.execute_batch(statement)))
+        .and_then(|()| connection.set_db_config(option, previous_value))
+        .map_err(convert_error)?;
         // It is opened first, so that it reports a write error of the checkpoint's flush too.
         let (wal, _) = (self.directory).open_file(&SideFile::Wal.format_name(self.name))?;
         match connection.wal_checkpoint_v2(Some("main"), CheckpointMode::PASSIVE) {

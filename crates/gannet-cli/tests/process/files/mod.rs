@@ -29,6 +29,8 @@ mod selection;
 mod side_files;
 #[cfg(target_os = "linux")]
 mod space;
+#[cfg(target_os = "linux")]
+mod stored_once;
 mod transfer;
 mod units;
 

@@ -110,6 +110,8 @@ pub(super) struct Worker {
     /// Whether the last checkout left files that wait for content.
     has_waiting_files: bool,
     has_failed_merges: bool,
+    /// See [`Pass::refetch_lost_content`].
+    has_refetched: bool,
     /// Whether a live member has operations whose content key has not arrived.
     has_pending_operations: bool,
     /// Why the latest commit, update and checkout have failed, or left files out.
@@ -340,6 +342,7 @@ impl Pass<'_> {
         let is_due = has_changed || may_unblock || request.has_content || request.needs_checkout;
         if is_due && !self.worker.is_catching_up {
             self.check_out();
+            self.refetch_lost_content(request);
             if self.commit_lost_files(request) {
                 self.check_out();
             }
@@ -359,6 +362,19 @@ impl Pass<'_> {
             let wants = (self.engine.device.get_block_store())
                 .map(|store| store.list_wants(&self.id, None, 1));
             self.worker.has_wants = !matches!(wants, Ok(Ok(wants)) if wants.is_empty());
+        }
+    }
+
+    /// Wants the content again that the checkout has found damaged, as power loss leaves unflushed media.
+    /// It does so once until all files are complete, since a failing disk would damage it again.
+    fn refetch_lost_content(&mut self, request: &Request) {
+        match &self.report.checkout {
+            Some(Ok(checkout)) if checkout.waiting_count == 0 => self.worker.has_refetched = false,
+            Some(Ok(checkout)) if checkout.has_lost_content && !self.worker.has_refetched => {
+                self.worker.has_refetched = true;
+                self.report.update = Some(self.update(request, true).map(drop));
+            }
+            _ => {}
         }
     }
 

@@ -1,0 +1,368 @@
+//! Received media shares its bytes with the block store.
+
+use std::{
+    fs,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+};
+
+use gannet_disk::{Fault, PowerLoss};
+use serde_json::json;
+
+use super::{count_operations, faults::run_on_disk};
+use crate::harness::*;
+
+const SIZE: usize = 3_000_000;
+const PATH: &str = "media/a.jpg";
+
+/// `reader` has received `content` at [`PATH`] from `author`.
+struct Fixture {
+    author: Device,
+    reader: Device,
+    other: Device,
+    content: Vec<u8>,
+    relay: Relay,
+    environment: Environment,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let environment = Environment::new();
+        let relay = environment.start_relay("relay");
+        let [other, author, reader] =
+            environment.create_team(&relay, ["other", "author", "reader"]);
+        let content = generate_bytes(1, SIZE);
+        author.write_file(PATH, &content);
+        sync_all(&[&author, &reader]);
+        assert!(reader.read_file(PATH).unwrap() == content);
+        assert_stored_once(&reader, PATH);
+        Self {
+            author,
+            reader,
+            other,
+            content,
+            relay,
+            environment,
+        }
+    }
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(directory).into_iter().flatten();
+    let paths = entries.map(|entry| entry.unwrap().path());
+    Vec::from_iter(paths.flat_map(|path| match path.is_dir() {
+        true => list_files(&path),
+        false => vec![path],
+    }))
+}
+
+fn list_plain_files(device: &Device) -> Vec<PathBuf> {
+    list_files(&device.home.join("blocks/media"))
+}
+
+fn measure_packs(device: &Device) -> usize {
+    let packs = list_files(&device.home.join("blocks/packs"));
+    (packs.iter())
+        .map(|path| path.metadata().unwrap().blocks() as usize * 512)
+        .sum()
+}
+
+fn count_links(device: &Device, path: &str) -> u64 {
+    device.directory.join(path).metadata().unwrap().nlink()
+}
+
+#[track_caller]
+fn assert_stored_once(device: &Device, path: &str) {
+    assert_eq!(count_links(device, path), 2);
+    assert!(measure_packs(device) < SIZE / 10);
+}
+
+#[track_caller]
+fn assert_safe(device: &Device) {
+    device.run_ok(&["verify"]);
+    assert_eq!(device.get_status()["verdict"], "safe");
+}
+
+fn overwrite_in_place(device: &Device, path: &str, offset: usize, bytes: &[u8]) {
+    let path = device.directory.join(path);
+    let file = fs::OpenOptions::new().write(true).open(&path).unwrap();
+    file.write_all_at(bytes, offset as u64).unwrap();
+    // As in `Device::write_file`, this waits for the copies of the descriptor in children that are being spawned.
+    file.lock().unwrap();
+    drop(file);
+    fs::File::open(&path).unwrap().lock_shared().unwrap();
+}
+
+#[test]
+fn peer_and_wiped_relay_are_served() {
+    let Fixture {
+        reader,
+        other,
+        content,
+        relay,
+        ..
+    } = &mut Fixture::new();
+    relay.kill();
+    let (server, url) = reader.serve();
+    other.run(&["sync", &url]);
+    assert!(other.read_file(PATH).as_ref() == Some(content));
+    // No relay is known to hold it.
+    assert_eq!(count_links(other, PATH), 1);
+    drop(server);
+    relay.wipe();
+    reader.run_ok(&["sync"]);
+    assert_safe(reader);
+    assert_stored_once(reader, PATH);
+}
+
+#[test]
+fn deleted_or_replaced_file_is_restored_offline() {
+    let Fixture {
+        reader,
+        content,
+        relay,
+        ..
+    } = &mut Fixture::new();
+    relay.kill();
+    reader.remove_file(PATH);
+    reader.commit();
+    reader.run_ok(&["verify"]);
+    reader.run_ok(&["restore", PATH]);
+    assert!(reader.read_file(PATH).as_ref() == Some(content));
+    // The restore has made it a custodian.
+    assert_eq!(list_plain_files(reader), [] as [PathBuf; 0]);
+}
+
+#[test]
+fn edit_in_place_is_sent_and_is_no_damage() {
+    let Fixture {
+        author,
+        reader,
+        content,
+        relay,
+        ..
+    } = &mut Fixture::new();
+    overwrite_in_place(reader, PATH, SIZE / 2, b"edited");
+    let expected = reader.read_file(PATH).unwrap();
+    reader.commit();
+    reader.run_ok(&["verify"]);
+    // The edit depends on nothing that only the relay had.
+    relay.wipe();
+    reader.remove_file(PATH);
+    reader.commit();
+    reader.run_ok(&["restore", PATH]);
+    sync_all(&[reader, author]);
+    assert!(author.read_file(PATH).unwrap() == expected && expected != *content);
+    assert_safe(reader);
+}
+
+#[test]
+fn uncommitted_edit_is_neither_served_nor_overwritten() {
+    let Fixture {
+        reader,
+        other,
+        content,
+        relay,
+        ..
+    } = &mut Fixture::new();
+    overwrite_in_place(reader, PATH, SIZE / 2, b"edited");
+    let expected = reader.read_file(PATH);
+    relay.kill();
+    let (server, url) = reader.serve();
+    other.run(&["sync", &url]);
+    assert_eq!(other.read_file(PATH), None);
+    drop(server);
+    reader.run_ok(&["verify"]);
+    relay.restart();
+    other.run_ok(&["sync"]);
+    assert!(other.read_file(PATH).as_ref() == Some(content));
+    sync_all(&[reader, other]);
+    assert!(reader.read_file(PATH) == expected && other.read_file(PATH) == expected);
+}
+
+#[test]
+fn equal_files_are_independent() {
+    let Fixture { author, reader, .. } = &Fixture::new();
+    let content = generate_bytes(2, SIZE);
+    let paths = ["b.jpg", "c.jpg", "d.jpg"];
+    paths
+        .iter()
+        .for_each(|path| author.write_file(path, &content));
+    sync_all(&[author, reader]);
+    for (index, path) in paths.iter().enumerate() {
+        assert!(reader.read_file(path).unwrap() == content, "{path}");
+        overwrite_in_place(reader, path, SIZE / 2, &[index as u8; 8]);
+    }
+    sync_all(&[reader, author]);
+    assert!(author.read_files() == reader.read_files());
+}
+
+#[test]
+fn received_renames_keep_the_one_copy() {
+    let Fixture {
+        author,
+        reader,
+        content,
+        ..
+    } = &Fixture::new();
+    let renames = [
+        ("media", "photos", "photos/a.jpg"),
+        ("photos/a.jpg", "b.jpg", "b.jpg"),
+    ];
+    for (source, target, path) in renames {
+        fs::rename(author.directory.join(source), author.directory.join(target)).unwrap();
+        sync_all(&[author, reader]);
+        assert!(reader.read_file(path).as_ref() == Some(content));
+        assert_stored_once(reader, path);
+    }
+}
+
+#[test]
+fn custodian_stores_blocks() {
+    for is_removal in [false, true] {
+        let Fixture {
+            author,
+            reader,
+            other,
+            content,
+            relay,
+            ..
+        } = &mut Fixture::new();
+        let path = if is_removal { PATH } else { "media/b.jpg" };
+        if is_removal {
+            other.run_ok(&["sync"]);
+            other.run_ok(&["member", "remove", &author.get_key()]);
+            other.run_ok(&["sync"]);
+        } else {
+            fs::rename(reader.directory.join(PATH), reader.directory.join(path)).unwrap();
+        }
+        reader.run_ok(&["sync"]);
+        relay.kill();
+        overwrite_in_place(reader, path, SIZE / 2, b"edited");
+        assert!(reader.run_ok(&["cat", path]).stdout == *content);
+    }
+}
+
+#[test]
+fn purge_evict_compact_and_leave_remove_the_plain_file() {
+    for command in ["purge", "evict", "compact", "leave"] {
+        let Fixture {
+            reader,
+            other,
+            content,
+            ..
+        } = &Fixture::new();
+        match command {
+            "purge" => {
+                other.run_ok(&["sync"]);
+                other.run_ok(&["purge", PATH]);
+                sync_all(&[other, reader]);
+                reader.run_ok(&["release", "approve", "--all"]);
+            }
+            "evict" => _ = reader.run_ok(&["evict", PATH]),
+            _ => _ = reader.run_ok(&[command]),
+        }
+        assert_eq!(list_plain_files(reader), [] as [PathBuf; 0], "{command}");
+        assert!(measure_packs(reader) < SIZE / 10, "{command}");
+        let is_kept = matches!(command, "compact" | "leave");
+        assert!(reader.read_file(PATH).as_ref() == is_kept.then_some(content));
+    }
+}
+
+#[test]
+fn restored_or_damaged_home_loses_nothing() {
+    for fault in ["older home", "copied home", "no plain file", "no index"] {
+        let Fixture {
+            author,
+            reader,
+            content,
+            environment,
+            ..
+        } = &Fixture::new();
+        let (backup, second) = (environment.get_path("backup"), generate_bytes(2, SIZE));
+        copy_directory(&reader.home, &backup);
+        author.write_file("b.wav", &second);
+        sync_all(&[author, reader]);
+        let operation_count = count_operations(reader);
+        match fault {
+            "no plain file" => fs::remove_dir_all(reader.home.join("blocks/media")).unwrap(),
+            "no index" => {
+                for suffix in ["", "-wal", "-shm"] {
+                    let _ =
+                        fs::remove_file(reader.home.join(format!("blocks/blocks.sqlite{suffix}")));
+                }
+            }
+            _ => {
+                if fault == "copied home" {
+                    fs::remove_dir_all(&backup).unwrap();
+                    copy_directory(&reader.home, &backup);
+                }
+                fs::remove_dir_all(&reader.home).unwrap();
+                copy_directory(&backup, &reader.home);
+            }
+        }
+        reader.run(&["verify", "--repair"]);
+        sync_all(&[reader, author]);
+        assert_safe(reader);
+        assert_eq!(count_operations(reader), operation_count, "{fault}");
+        for (path, expected) in [(PATH, content), ("b.wav", &second)] {
+            assert!(reader.read_file(path).as_ref() == Some(expected), "{fault}");
+            assert!(reader.run_ok(&["cat", path]).stdout == *expected, "{fault}");
+        }
+    }
+}
+
+#[test]
+fn power_loss_at_each_call_of_a_download_shows_no_partial_file() {
+    let step = std::env::var_os("GANNET_EVERY_FAULT").map_or(5, |_| 1);
+    let environment = Environment::new_in(Path::new("/dev/shm"));
+    let relay = environment.start_relay("relay");
+    let disk = gannet_disk::Disk::create(&environment.get_path("disk")).unwrap();
+    let [author, reader] = environment.create_team(&relay, ["author", "disk/data/reader"]);
+    let mut has_linked = false;
+    for call_index in (0..).step_by(step) {
+        let (path, content) = (
+            format!("{call_index}.jpg"),
+            generate_bytes(call_index, 1_100_000),
+        );
+        author.write_file(&path, &content);
+        author.run_ok(&["sync"]);
+        disk.set_syncfs_support(call_index % 2 == 0).unwrap();
+        disk.sync_all().unwrap();
+        let fault_index = disk.get_call_count().unwrap() + call_index;
+        disk.set_fault(Fault::Kill, call_index).unwrap();
+        run_on_disk(&reader, &disk, &["sync"]);
+        disk.clear_fault().unwrap();
+        let has_finished = disk.get_call_count().unwrap() <= fault_index;
+        // The simulated disk has links of its own, so link counts show nothing.
+        let read_inode = |path: PathBuf| Some(path.metadata().ok()?.ino());
+        let inode = read_inode(reader.directory.join(&path));
+        has_linked |= (list_plain_files(&reader).into_iter()).any(|path| read_inode(path) == inode);
+        let mode = match call_index % 3 {
+            0 => PowerLoss::DiscardAll,
+            _ => PowerLoss::Tear { seed: call_index },
+        };
+        disk.lose_power(mode).unwrap();
+        let shown = reader.read_file(&path);
+        assert!(
+            shown.map_or(!has_finished, |shown| shown == content),
+            "call {call_index}"
+        );
+        reader.run_ok(&["sync"]);
+        assert!(
+            reader.read_file(&path).unwrap() == content,
+            "call {call_index}"
+        );
+        assert!(
+            reader.run_ok(&["cat", &path]).stdout == content,
+            "call {call_index}"
+        );
+        reader.run_ok(&["verify"]);
+        assert_eq!(count_operations(&reader), count_operations(&author));
+        assert_eq!(reader.get_status()["conflicts"], json!([]));
+        if has_finished {
+            assert!(call_index > 10 && has_linked);
+            return;
+        }
+    }
+}

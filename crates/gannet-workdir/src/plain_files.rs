@@ -1,0 +1,124 @@
+//! Decides which received files are stored once, as a hard link of a plain file in the block store.
+
+use gannet_core::is_media_path;
+use gannet_local::{FileEntry, Tree};
+use gannet_model::{BlockContent, TreePath};
+use gannet_platform::{Flush, vfs::Directory};
+use gannet_store::blocks::PlainPart;
+use gannet_workdir_rules::EarlierBases;
+
+use super::{Workdir, filesystem::Node, space::SelectedFile};
+use crate::{FileManager, Result, WorkdirError};
+
+/// A smaller file has too much of its content in the blocks that stay in a pack.
+const MIN_FILE_BYTES: u64 = 1 << 20;
+
+fn is_candidate(path: &str, size: u64) -> bool {
+    size >= MIN_FILE_BYTES && is_media_path(path)
+}
+
+impl FileManager<'_> {
+    /// Has those of the newly wanted `files` stored once that are new media of which this device is no custodian.
+    pub(super) fn expect_plain_files<'a>(
+        &self,
+        tree: &Tree,
+        files: impl Iterator<Item = &'a SelectedFile>,
+    ) -> Result<()> {
+        let mut files = files
+            .filter(|file| is_candidate(&file.path, file.size))
+            .peekable();
+        let Some(workdir) = files.peek().and_then(|_| self.open_linkable_workdir()) else {
+            return Ok(());
+        };
+        let (mut authors, mut roots) = (self.repository.create_author_index()?, Vec::new());
+        for file in files {
+            if let Some(entry) = tree.get_file(&file.path)?
+                && !entry.executable
+                && workdir.state.get_record(&file.path)?.is_none()
+                && authors.get_author(&entry)? != authors.get_own_key()
+                && !authors.has_removed_author(&entry)?
+            {
+                roots.push(PlainPart {
+                    id: file.content.root,
+                    key: *file.content.key,
+                    offset: 0,
+                    size: file.size,
+                });
+            }
+        }
+        let store = self.repository.get_device().get_block_store()?;
+        Ok(store.expect_plain_files(&self.repository.get_id(), roots)?)
+    }
+
+    /// Stores as blocks the plain files of which this device has become a custodian, by the removal of their author.
+    pub(super) fn pack_custodial_files(&self) -> Result<()> {
+        let (id, state) = (self.repository.get_id(), self.repository.get_state()?);
+        let mut authors =
+            (state.iter_branches()).filter_map(|(branch, _)| state.get_branch_author(branch));
+        if authors.all(|author| state.get_membership().is_member(&author)) {
+            return Ok(());
+        }
+        let store = self.repository.get_device().get_block_store()?;
+        let mut roots = store.list_plain_roots(&id)?;
+        let mut custodies = self.get_custodies(&roots)?.into_iter();
+        roots.retain(|_| custodies.next().is_some_and(|custody| custody.is_custodian));
+        match store.pack_plain_files(&id, &roots) {
+            // The plain files stay this device's copies until the next attempt.
+            Err(error) if error.is_out_of_space() => Ok(()),
+            result => Ok(result.and_then(|()| store.remove_dropped_plain_files())?),
+        }
+    }
+
+    /// Returns the working directory, if it is on the home's file system and that has link counts.
+    fn open_linkable_workdir(&self) -> Option<Workdir> {
+        let workdir = Workdir::open_configured(self.repository).ok()??;
+        let home = Directory::open(self.repository.get_device().get_home()).ok()?;
+        let can_link = workdir.root.read_device()? == home.read_device()?
+            && workdir.has_modes()
+            && workdir.get_semantics().can_remove_open_files;
+        can_link.then_some(workdir)
+    }
+}
+
+impl Workdir {
+    /// Makes the staged file `slot` a link of the plain file of `entry`, and returns whether it has.
+    pub(super) fn link_plain_file(
+        &self,
+        (entry, content): (&FileEntry, &BlockContent),
+        earlier_bases: &EarlierBases,
+        slot: &str,
+    ) -> Result<bool> {
+        // The proof that an update is unread counts its links.
+        if !is_candidate(&entry.path, entry.size)
+            || entry.executable
+            || self.should_link(earlier_bases)
+        {
+            return Ok(false);
+        }
+        let path = self.get_staging_path().join(slot);
+        Ok((self.repository).link_plain_file(content, entry.size, &path)?)
+    }
+
+    /// Makes the names of the plain files durable, as a part of `flush`.
+    pub(super) fn sync_plain_directory(&self, flush: &Flush) -> Result<()> {
+        let store = self.repository.get_device().get_block_store()?;
+        let path = store.get_plain_directory(&self.repository.get_id());
+        (Directory::open(&path).and_then(|directory| flush.sync_directory(directory.as_handle())))
+            .map_err(WorkdirError::from_io("sync", &path))
+    }
+
+    /// Returns whether the block store has a link of the file at `path`, which has `inode`.
+    pub(super) fn has_plain_link(&self, path: &str, inode: u64) -> bool {
+        let find_node = || {
+            let record = self
+                .state
+                .get_record(&TreePath::new_unchecked(path))
+                .ok()??;
+            let store = self.repository.get_device().get_block_store().ok()?;
+            let directory = Directory::open(&store.get_plain_directory(&self.repository.get_id()));
+            let name = record.content.get_root()?.to_string();
+            directory.ok()?.get_node(&name).ok()?
+        };
+        matches!(find_node(), Some(Node::File(stat)) if stat.inode == inode)
+    }
+}

@@ -55,7 +55,7 @@ impl BlockStore {
         if self.adopt_copies_in_all_packs(should_continue)? {
             return Ok(false);
         }
-        let mut failures = BTreeMap::new();
+        let (mut failures, mut has_compacted) = (BTreeMap::new(), false);
         loop {
             let (mut packs, mut leases) = (self.list_sparse_packs()?, Vec::new());
             packs.retain(|(pack, _)| !failures.contains_key(&pack.number));
@@ -68,6 +68,10 @@ impl BlockStore {
                 }
             }
             if leases.is_empty() {
+                // The log of the moved records would otherwise keep a part of the freed space.
+                if has_compacted && let Err(error) = self.get_index().truncate_wal() {
+                    tracing::warn!(%error, "the log of the block index keeps its space");
+                }
                 return (failures.into_values().next()).map_or(Ok(packs.is_empty()), Err);
             }
             let mut records = HashMap::from_iter(
@@ -89,6 +93,7 @@ impl BlockStore {
                         continue;
                     }
                 }
+                has_compacted = true;
                 self.get_index().write(|connection| {
                     let delete = "DELETE FROM sparse_packs WHERE pack = ?1 AND change_count = ?2";
                     Ok::<_, StoreError>(connection.execute(delete, [pack.number, change_count])?)

@@ -594,8 +594,11 @@ impl Drop for Database {
             }
             self.readers.get_mut().clear();
             self.release_memory();
-            // This takes two flushes off the next user's first commit, which otherwise starts the log.
-            if !fs::exists(self.get_sibling_path("-wal")) && fs::exists(&self.path) {
+            // The next user's first commit then needs no flush, where it would otherwise start the log.
+            if (!self.schema.is_durable || self.defers_flushes)
+                && !fs::exists(self.get_sibling_path("-wal"))
+                && fs::exists(&self.path)
+            {
                 let _ = self.start_wal();
             }
         }

@@ -314,7 +314,7 @@ fn restored_or_damaged_home_loses_nothing() {
 
 #[test]
 fn power_loss_at_each_call_of_a_download_shows_no_partial_file() {
-    let step = std::env::var_os("GANNET_EVERY_FAULT").map_or(5, |_| 1);
+    let step = std::env::var_os("GANNET_EVERY_FAULT").map_or(17, |_| 1);
     let environment = Environment::new_in(Path::new("/dev/shm"));
     let relay = environment.start_relay("relay");
     let disk = gannet_disk::Disk::create(&environment.get_path("disk")).unwrap();

@@ -20,6 +20,7 @@ mod record;
 mod resolve;
 mod service_queue;
 mod tcp;
+mod throughput;
 mod tick;
 mod timing;
 mod udp;

@@ -9,6 +9,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::throughput::Throughput;
+
 /// The most that measurements add to a timeout.
 pub const MAX_DELAY_ALLOWANCE: Duration = Duration::from_secs(20 * 60);
 /// A packet may wait behind this many bytes of others, which a flow cannot see before it is answered.
@@ -38,6 +40,8 @@ pub(crate) struct Allowance {
     pub outgoing_capacity: u64,
     /// The measured bytes per second from the peer, or 0.
     pub incoming_capacity: u64,
+    /// What has arrived at the peer, and from it. Only a client measures them.
+    pub throughputs: [Throughput; 2],
     /// Whether other connections are known to send over the link.
     pub is_link_shared: bool,
     pub loss_counts: LossCounts,

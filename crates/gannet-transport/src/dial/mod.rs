@@ -461,19 +461,8 @@ impl DialerHandle {
     /// Returns what a later dialer for this server should start from.
     pub fn get_memory(&self) -> RouteMemory {
         let mut memory = self.0.memory.lock().clone();
-        let allowance = self.get_timing().get_allowance().unwrap_or_default();
-        if let Some(has_black_hole) = allowance.has_mtu_black_hole {
-            memory.verdicts.set_mtu_black_hole(has_black_hole);
-        }
-        let keepalive_ms = (allowance.keepalive_interval).map(|time| time.as_millis() as u32);
-        let select_known = |measured, remembered| if measured > 0 { measured } else { remembered };
-        RouteMemory {
-            download_capacity: select_known(allowance.incoming_capacity, memory.download_capacity),
-            upload_capacity: select_known(allowance.outgoing_capacity, memory.upload_capacity),
-            keepalive_ms: keepalive_ms.or(memory.keepalive_ms),
-            loss_counts: memory.loss_counts.add_counts(allowance.loss_counts),
-            ..memory
-        }
+        memory.add_measurements(self.get_timing().get_allowance().unwrap_or_default());
+        memory
     }
 
     /// Returns the measurements of the current connection.

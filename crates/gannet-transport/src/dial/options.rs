@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, net::SocketAddr, str::FromStr, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use super::verdicts::Verdicts;
+use crate::timing::Allowance;
 use crate::{TransportError, resolve::MAX_ADDRESS_COUNT, timing::LossCounts};
 
 /// The variation of a round trip that does not indicate another path.
@@ -116,6 +117,21 @@ impl DialOptions {
 }
 
 impl RouteMemory {
+    /// Adds what one connection has measured.
+    pub(crate) fn add_measurements(&mut self, allowance: Allowance) {
+        if let Some(has_black_hole) = allowance.has_mtu_black_hole {
+            self.verdicts.set_mtu_black_hole(has_black_hole);
+        }
+        let keepalive_ms = (allowance.keepalive_interval).map(|time| time.as_millis() as u32);
+        self.keepalive_ms = keepalive_ms.or(self.keepalive_ms);
+        self.loss_counts = self.loss_counts.add_counts(allowance.loss_counts);
+        let [upload, download] = allowance.throughputs;
+        self.upload_capacity =
+            upload.update_capacity(self.upload_capacity, allowance.outgoing_capacity);
+        self.download_capacity =
+            download.update_capacity(self.download_capacity, allowance.incoming_capacity);
+    }
+
     /// Records a handshake on `route` that took `duration`, and the round trip of the probe before it.
     pub(super) fn record_handshake(
         &mut self,

@@ -58,6 +58,7 @@ impl Flow {
             round_trip: (self.sent_packets.get_round_trip())
                 .map_or(Duration::ZERO, |rtt| rtt.smoothed),
             outgoing_capacity: self.outgoing_capacity,
+            throughputs: self.throughputs,
             is_link_shared: self.controller.is_link_shared(),
             loss_counts: self.received_packets.get_loss_counts(),
             has_mtu_black_hole: self.sent_packets.mtu.has_black_hole(),

@@ -15,6 +15,8 @@ mod path_mtu;
 mod profile_tests;
 mod receive_buffer;
 mod received_packets;
+#[cfg(test)]
+mod reconnect_tests;
 mod resumption;
 #[cfg(test)]
 mod resumption_tests;
@@ -39,7 +41,7 @@ use std::time::Duration;
 use bytes::{BufMut, Bytes};
 use gannet_core::codec::DecodeError;
 
-use crate::ByteKind;
+use crate::{ByteKind, throughput::Throughput};
 use congestion::{RateController, Sample};
 pub(super) use frame::MAX_NUMBER;
 use frame::{Ack, Body, Frame};
@@ -143,6 +145,8 @@ pub(super) struct Flow {
     liveness: liveness::State,
     /// The bytes per second that the peer last measured for this side's packets, or 0.
     outgoing_capacity: u64,
+    /// What has arrived at the peer, and from it.
+    throughputs: [Throughput; 2],
     throttling: throttling::State,
     /// Whether the peer has shown that it receives at its address. A server sends little until then.
     is_address_validated: bool,
@@ -172,6 +176,7 @@ impl Flow {
             stall: stall::State::default(),
             liveness: liveness::State::default(),
             outgoing_capacity: 0,
+            throughputs: Default::default(),
             throttling: throttling::State::default(),
             is_address_validated: role == Role::Client,
             uploader_count: 1,
@@ -363,6 +368,13 @@ impl Flow {
         if is_first_answer {
             // The server sends little until this arrives.
             self.received_packets.schedule_ack(time);
+        }
+        if let (Role::Client, Some(round_trip)) = (self.role, self.controller.get_min_rtt()) {
+            let [outgoing, incoming] = &mut self.throughputs;
+            incoming.add_arrival(time, self.received_packets.get_total_bytes(), round_trip);
+            if let Some(ack) = &frame.ack {
+                outgoing.add_arrival(ack.arrival.time, ack.arrival.total_bytes, round_trip);
+            }
         }
         self.update_wait(time);
         self.update_throttling(&frame, time);

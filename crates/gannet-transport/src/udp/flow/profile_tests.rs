@@ -125,7 +125,11 @@ impl Case {
 }
 
 /// Returns two round trips plus the time in which the link's trace carries the payload, without headers.
-fn compute_floor(link: &mut Link, start: Duration, [upload, download]: [usize; 2]) -> Duration {
+pub(super) fn compute_floor(
+    link: &mut Link,
+    start: Duration,
+    [upload, download]: [usize; 2],
+) -> Duration {
     let time = start + link.compute_round_trip_time(start);
     let upload_time = link.compute_transfer_time(Direction::Upload, time, upload as u64);
     let download_time = link.compute_transfer_time(Direction::Download, time, download as u64);
@@ -377,4 +381,26 @@ fn wrong_memory_of_an_mtu_black_hole_is_corrected() {
 fn time_slots_do_not_make_a_resumed_flow_overshoot() {
     let [median, p95, _] = Case::new("vsat_tdma").measure_syncs([120_000; 2], true, 100);
     assert!(median < 1.15 && p95 < 1.25, "{median}, {p95}");
+}
+
+#[test]
+fn transfer_follows_a_path_that_becomes_17_times_as_long() {
+    let link = LinkParameters::for_site(Duration::from_millis(40), [1000; 2], 0.0);
+    let handover = Impairment::Handover {
+        period: Duration::from_secs(30),
+        outage: Duration::ZERO,
+        capacity_fraction: 1.0,
+        extra_delay: Duration::from_millis(330),
+    };
+    for seed in 1..5 {
+        let scenario = Scenario {
+            impairment: Some(handover),
+            ..Scenario::new(link, seed, &[8_000_000], 0)
+        };
+        let time = scenario.run().unwrap().completion_times[0];
+        assert!(
+            time < scenario.compute_floor().mul_f64(1.15),
+            "seed {seed}: {time:?}"
+        );
+    }
 }

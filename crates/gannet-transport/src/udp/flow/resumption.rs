@@ -24,6 +24,10 @@ const SHARED_QUEUE_BYTES: u64 = 24_000;
 const NEIGHBOR_ARRIVALS_PER_SECOND: u64 = 100;
 /// The round trips of data that may be in flight, which covers the delay of the first acknowledgement.
 const WINDOW_ROUND_TRIPS: f64 = 1.25;
+/// A flow starts at this multiple of the remembered capacity. The excess waits in a queue, where a shortfall would idle the link.
+const HEADROOM_FACTOR: f64 = 1.5;
+/// Its first measurement raises that to this multiple at most.
+const MAX_JUMP_FACTOR: f64 = 2.0;
 /// An announcement has hints in place of the sharer count: a flag that asks for the smaller packet size, and the loss.
 const SMALL_PACKETS_FLAG: u64 = 1;
 const LOSS_PERCENT_SHIFT: u32 = 1;
@@ -92,9 +96,9 @@ impl LinkExpectation {
 }
 
 impl Resumption {
-    fn new(capacity: u64, round_trip: Duration) -> Option<Self> {
-        (capacity > 0).then(|| Self {
-            capacity: (capacity as f64).min(MAX_JUMP_WINDOW_BYTES / round_trip.as_secs_f64()),
+    fn new(capacity: f64, round_trip: Duration) -> Option<Self> {
+        (capacity > 0.0).then(|| Self {
+            capacity: capacity.min(MAX_JUMP_WINDOW_BYTES / round_trip.as_secs_f64()),
             round_trip,
             drain_time: Duration::ZERO,
         })
@@ -146,7 +150,11 @@ impl Flow {
         let mut download_capacity = 0;
         if link.is_path_confirmed {
             self.controller.set_sharer_count(link.neighbor_count + 1);
-            self.resume(link.upload_capacity, round_trip);
+            self.resume(
+                link.upload_capacity,
+                round_trip,
+                link.count_answer_packets().into(),
+            );
             download_capacity = link.download_capacity.min(super::MAX_NUMBER);
         }
         // An acknowledgement of no packet, which a server that does not resume applies without effect.
@@ -171,7 +179,11 @@ impl Flow {
         self.apply_hints(ack.sharer_count);
         if self.transmission.permitted_bytes > 0 {
             self.send_buffer.handle_ack(0, ack.window_bytes);
-            self.resume(ack.capacity, ack.delay);
+            self.resume(
+                ack.capacity,
+                ack.delay,
+                self.transmission.permitted_bytes / MAX_DATAGRAM_BYTES,
+            );
             let window_bytes = self.resumption.as_ref().map(Resumption::get_window_bytes);
             self.transmission.announced_window_bytes = window_bytes.unwrap_or(0.0) as u64;
         }
@@ -200,10 +212,15 @@ impl Flow {
         self.sent_packets.remembered_loss_fraction = loss_percent as f64 / 100.0;
     }
 
-    fn resume(&mut self, capacity: u64, round_trip: Duration) {
-        self.resumption = Resumption::new(capacity, round_trip);
+    fn resume(&mut self, capacity: u64, round_trip: Duration, answer_packet_count: usize) {
+        // A link that drops packets has no queue for the excess, and that of a shared or narrow one fills anyway.
+        let has_queue =
+            !self.sent_packets.is_known_lossy() && answer_packet_count >= MAX_ANSWER_PACKETS.into();
+        let rate = capacity as f64 * if has_queue { HEADROOM_FACTOR } else { 1.0 };
+        self.resumption = Resumption::new(rate, round_trip);
         if let Some(resumption) = &self.resumption {
-            self.controller.remembered_capacity = capacity as f64;
+            let min_capacity = if has_queue { rate } else { 0.0 };
+            self.controller.expected_capacity = min_capacity..=MAX_JUMP_FACTOR * capacity as f64;
             self.raise_queue_allowance(resumption.compute_transmission_time(MAX_QUEUE_BYTES));
         }
     }

@@ -55,6 +55,8 @@ pub(super) struct Scenario {
     pub idle_time: Duration,
     /// If the devices have probed the link: the remembered capacity over the real one, or 0 for none.
     pub memory_factor: Option<f64>,
+    /// The bytes per second up and down that such devices remember instead.
+    pub remembered_capacities: Option<[u64; 2]>,
     /// The loss that such devices remember.
     pub remembered_loss_percent: u8,
     pub remembers_mtu_black_hole: bool,
@@ -155,6 +157,7 @@ impl Scenario {
             start_times: Vec::new(),
             idle_time: Duration::ZERO,
             memory_factor: None,
+            remembered_capacities: None,
             remembered_loss_percent: 0,
             remembers_mtu_black_hole: false,
             time_limit: Duration::MAX,
@@ -186,9 +189,11 @@ impl Scenario {
         if let Some(factor) = self.memory_factor {
             // A receiver measures a link without the IP headers.
             let remember = |kbit_s| (kbit_s as f64 * 122.0 * factor) as u64;
+            let [upload_capacity, download_capacity] = (self.remembered_capacities)
+                .unwrap_or([self.link.upload_kbit_s, self.link.download_kbit_s].map(remember));
             let link = LinkExpectation {
-                download_capacity: remember(self.link.download_kbit_s),
-                upload_capacity: remember(self.link.upload_kbit_s),
+                download_capacity,
+                upload_capacity,
                 round_trip: Some(self.link.rtt),
                 is_path_confirmed: true,
                 loss_percent: self.remembered_loss_percent,

@@ -90,8 +90,16 @@ impl Baseline {
     }
 
     /// Takes an interval of a flow with `share`. `has_queue` says that its delay holds the rate down.
-    pub fn add_interval(&mut self, interval: &Interval, has_queue: bool, share: f64) {
-        let (sample, rate) = (&interval.last_sample, interval.round_rate);
+    pub fn add_interval(
+        &mut self,
+        interval: &Interval,
+        has_queue: bool,
+        share: f64,
+        window_bytes: Option<f64>,
+    ) {
+        // On a path that has become much longer, a window leaves as one burst, which arrives at the former rate.
+        let window_rate = window_bytes.unwrap_or(f64::INFINITY) / interval.min_delays.rtt;
+        let (sample, rate) = (&interval.last_sample, interval.round_rate.min(window_rate));
         let (peak_rate, start_time, min_delays) = match self.state {
             State::Trial {
                 end_time,
@@ -106,16 +114,18 @@ impl Baseline {
                 return;
             }
             _ if !has_queue => return self.state = State::Empty,
-            State::Empty => (rate, sample.ack_time, interval.min_delays),
-            State::Queue { peak_rate } => {
-                (peak_rate.max(rate), sample.ack_time, interval.min_delays)
-            }
+            State::Empty => (interval.round_rate, sample.ack_time, interval.min_delays),
+            State::Queue { peak_rate } => (
+                peak_rate.max(interval.round_rate),
+                sample.ack_time,
+                interval.min_delays,
+            ),
             State::LowRate {
                 peak_rate,
                 start_time,
                 min_delays,
             } => (
-                peak_rate.max(rate),
+                peak_rate.max(interval.round_rate),
                 start_time,
                 min_delays.min(interval.min_delays),
             ),

@@ -12,7 +12,7 @@ mod baseline;
 mod delivery;
 mod loss;
 
-use std::time::Duration;
+use std::{ops::RangeInclusive, time::Duration};
 
 use self::{
     baseline::{Baseline, Delays},
@@ -25,6 +25,8 @@ use super::PACKET_BYTES;
 const STARTUP_WINDOW_BYTES: f64 = 20.0 * PACKET_BYTES;
 /// The most bytes per round trip that a capacity estimate alone can justify.
 pub(super) const MAX_JUMP_WINDOW_BYTES: f64 = 640.0 * 1024.0;
+/// A remembered capacity raises the jump to this multiple of the estimate at most.
+const MAX_ESTIMATE_ERROR: f64 = 4.0;
 /// The lowest rate, unless it is more than a part of the flow's share of the capacity.
 const MIN_RATE: f64 = PACKET_BYTES / 2.0;
 const MIN_SHARE_FRACTION: f64 = 0.25;
@@ -90,8 +92,8 @@ pub(super) struct RateController {
     /// The capacity that packet spacing shows, and the connections that are known to share it.
     capacity: Option<f64>,
     sharer_count: f64,
-    /// That of an earlier connection, or infinite. It bounds the jump, since time slots inflate the first estimates.
-    pub remembered_capacity: f64,
+    /// The capacities that earlier connections make plausible. The first few pairs are often off by a factor of 2 or more.
+    pub expected_capacity: RangeInclusive<f64>,
     /// The highest capacity before the rate was confirmed, while a token bucket still passes bursts.
     burst_capacity: f64,
     /// Whether a delivery rate has been measured since the capacity became known.
@@ -139,7 +141,7 @@ impl RateController {
             rate: MAX_RATE,
             capacity: None,
             sharer_count: 1.0,
-            remembered_capacity: f64::INFINITY,
+            expected_capacity: 0.0..=f64::INFINITY,
             burst_capacity: 0.0,
             is_rate_confirmed: false,
             is_contending: false,
@@ -296,9 +298,10 @@ impl RateController {
     fn jump_to_capacity(&mut self) {
         if let Some(capacity) = self.capacity.filter(|_| !self.is_rate_confirmed) {
             self.burst_capacity = self.burst_capacity.max(capacity);
-            let limit = (MAX_JUMP_WINDOW_BYTES / self.get_control_rtt())
-                .min(STARTUP_GAIN * self.remembered_capacity);
-            self.rate = (capacity / self.sharer_count)
+            let limit =
+                (MAX_JUMP_WINDOW_BYTES / self.get_control_rtt()).min(*self.expected_capacity.end());
+            let min_capacity = (self.expected_capacity.start()).min(MAX_ESTIMATE_ERROR * capacity);
+            self.rate = (capacity.max(min_capacity) / self.sharer_count)
                 .min(limit)
                 .max(self.limit_to_share(MIN_RATE));
         }
@@ -424,8 +427,9 @@ impl RateController {
             .min(rate.max(self.rate));
         self.is_throttled = self.detect_token_bucket(path);
         let is_queue_limiting = queue_fraction > LIMITING_QUEUE_FRACTION && !self.is_contending;
-        self.baseline
-            .add_interval(interval, is_queue_limiting, path.share);
+        // The queue of sharers lengthens the round trip too.
+        let window_bytes = self.get_window_bytes().filter(|_| !path.is_link_shared);
+        (self.baseline).add_interval(interval, is_queue_limiting, path.share, window_bytes);
         if interval.has_timeout {
             // A later rate would include the wait.
             self.history = DeliveryHistory::default();

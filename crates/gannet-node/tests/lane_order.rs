@@ -18,7 +18,19 @@ async fn list_arriving_lanes(
     content: &[Message],
     answers: &[Message],
 ) -> Vec<Lane> {
-    let message_count = 1 + session_batch.len() + content.len() + PIECE_COUNT + answers.len();
+    let messages = list_arriving_messages(session_batch, &[], content, answers).await;
+    Vec::from_iter(messages.iter().map(|(lane, _)| *lane))
+}
+
+/// Also queues each of `later_batches` as soon as the connection takes it, and returns the messages too.
+async fn list_arriving_messages(
+    session_batch: Vec<Bytes>,
+    later_batches: &[Bytes],
+    content: &[Message],
+    answers: &[Message],
+) -> Vec<(Lane, Bytes)> {
+    let message_count =
+        1 + session_batch.len() + later_batches.len() + content.len() + PIECE_COUNT + answers.len();
     let [server, client] = [1, 2].map(|seed| Identity::from_seed(&[seed; 32]));
     let address = "127.0.0.1:0".parse().unwrap();
     let mut listener = Listener::bind(address, &server).await.unwrap();
@@ -45,6 +57,13 @@ async fn list_arriving_lanes(
     for message in answers {
         endpoints.block_sender.send(message.encode()).await.unwrap();
     }
+    let (session_sender, later_batches) =
+        (endpoints.session_sender.clone(), later_batches.to_vec());
+    tokio::spawn(async move {
+        for message in later_batches {
+            session_sender.send(vec![message]).await.unwrap();
+        }
+    });
     let url = listener.get_url();
     tokio::spawn(wire.run(async move { connect(&url, &client, Duration::from_secs(30)).await }));
 
@@ -54,7 +73,21 @@ async fn list_arriving_lanes(
         let byte = reader.read_u8().await.unwrap();
         decoder.decode(&[byte], &mut messages).unwrap();
     }
-    Vec::from_iter(messages.iter().map(|(lane, _)| *lane))
+    messages
+}
+
+#[tokio::test]
+async fn stream_takes_turns_with_later_operations() {
+    let operations = Bytes::from(vec![0; 30_000]);
+    let later_batches = vec![operations.clone(); 8];
+    let messages = list_arriving_messages(vec![operations.clone()], &later_batches, &[], &[]).await;
+    let last_piece_index = (messages.iter()).rposition(|(_, message)| *message != operations);
+    let preceding_batch_count = last_piece_index.unwrap() - PIECE_COUNT;
+    // The stream has 49 kB.
+    assert!(
+        (1..=3).contains(&preceding_batch_count),
+        "{preceding_batch_count}"
+    );
 }
 
 #[tokio::test]

@@ -474,3 +474,18 @@ fn follower_without_a_capacity_takes_its_timeouts_from_its_connection() {
         assert_eq!(deferrals, [true, expected], "{min_rate:?}");
     }
 }
+
+#[test]
+fn offers_wait_for_the_leader_and_for_no_other_follower() {
+    let (leader_key, follower_key) = (PeerKey([3; 32]), PeerKey([7; 32]));
+    for (key, expected) in [(leader_key, true), (follower_key, false)] {
+        let mut site = Scheduler::new(LOCAL_KEY);
+        add_neighbor(&mut site, leader_key, 1);
+        add_neighbor(&mut site, follower_key, 2);
+        let relay = add_relay(&mut site);
+        let mut activity = Activity::default();
+        activity.upload.has_unanswered_work = true;
+        site.handle_message(key, 1, Message::Activity(activity));
+        assert_eq!(site.poll_plan(relay).defers_offers, expected);
+    }
+}

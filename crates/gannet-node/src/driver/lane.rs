@@ -158,6 +158,11 @@ impl LaneReceiver {
         self.0.lock().pop_message()
     }
 
+    /// Returns whether a message is queued, and the next one satisfies `predicate`.
+    pub(super) fn has_next(&self, predicate: impl FnOnce(&[u8]) -> bool) -> bool {
+        (self.0.lock().messages.front()).is_some_and(|message| predicate(message))
+    }
+
     /// Returns about the bytes of the queued messages.
     pub fn get_queued_bytes(&self) -> usize {
         self.0.lock().queued_bytes

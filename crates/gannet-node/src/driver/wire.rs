@@ -551,9 +551,11 @@ impl Outbound {
         if !BlockMessage::is_part_of_stream(&message) {
             return blocks.push_message(message);
         }
+        if let Ok(BlockMessage::Stream(_)) = BlockMessage::decode(message.clone()) {
+            session.extend(self.session.try_recv().into_iter().flatten());
+        }
         let mut frame = Vec::new();
         SessionMessage::Blocks(message).encode(0, &mut frame);
-        session.extend(self.session.try_recv().into_iter().flatten());
         session.push_message(frame.into());
     }
 
@@ -581,6 +583,8 @@ impl Outbound {
             control.push_message(ControlMessage::Limits(remote_limits).encode());
         }
         session.extend(batch);
+        // Streams and operations are equally urgent, so each batch lets as many bytes of streams precede the next.
+        let mut stream_turn_bytes = session.get_pending_bytes();
         let initial_cost = counters.count_stream_cost();
         let (mut buffer, mut total_bytes) = (Vec::new(), 0);
         loop {
@@ -599,8 +603,13 @@ impl Outbound {
                 limits.count_permitted_bytes(total_bytes, counters.get_bytes_received());
             throttle.set_limit(limits.rate);
             let write_bytes = status.write_bytes.load(Relaxed);
-            if session.get_pending_bytes() == 0 {
-                session.extend(self.session.try_recv().into_iter().flatten());
+            if session.get_pending_bytes() == 0
+                && !(stream_turn_bytes > 0
+                    && self.content.has_next(BlockMessage::is_part_of_stream))
+                && let Ok(batch) = self.session.try_recv()
+            {
+                session.extend(batch);
+                stream_turn_bytes = session.get_pending_bytes();
             }
             let target_bytes = write_bytes.min(throttle.get_max_transfer_bytes());
             let block_target_bytes = target_bytes.min(permitted_bytes);
@@ -617,6 +626,7 @@ impl Outbound {
                 && session.get_pending_bytes() + blocks.get_pending_bytes() < content_bytes
                 && let Some(message) = self.content.try_recv()
             {
+                stream_turn_bytes = stream_turn_bytes.saturating_sub(message.len());
                 self.push_block_message(message, &mut session, &mut blocks);
             }
             let session_bytes_before = session.get_pending_bytes();

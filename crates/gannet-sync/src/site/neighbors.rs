@@ -218,17 +218,22 @@ impl Scheduler {
         relay: &Remote,
         is_selected: impl Fn(UploadState, Rank) -> bool,
     ) -> Duration {
-        let selected = self.iter_announcements().filter(|(key, other)| {
-            other.remotes.contains(&relay.key)
-                && is_selected(
-                    other.activity.upload,
-                    compute_rank(other.join_number, **key),
-                )
-        });
+        let selected = (self.iter_relay_neighbors(relay))
+            .filter(|(rank, other)| is_selected(other.activity.upload, *rank));
         let time = selected.map(|(_, other)| other.heartbeat_time).max();
         time.map_or(Duration::ZERO, |time| {
             time + relay.path.get_silence_timeout()
         })
+    }
+
+    /// Iterates over the ranks and statements of the neighbors that are connected to `relay`.
+    pub(super) fn iter_relay_neighbors(
+        &self,
+        relay: &Remote,
+    ) -> impl Iterator<Item = (Rank, &Announcement)> {
+        (self.iter_announcements())
+            .filter(|(_, other)| other.remotes.contains(&relay.key))
+            .map(|(key, other)| (compute_rank(other.join_number, *key), other))
     }
 
     pub(super) fn get_rank(&self) -> Rank {

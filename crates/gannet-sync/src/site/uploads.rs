@@ -1,6 +1,6 @@
 //! Applies the transfer classes across the devices of a site.
 //!
-//! A device's offers wait while a neighbor of a higher rank has unanswered work, which usually has the same
+//! A device's offers wait while its leader has unanswered work, which usually has the same
 //! roots. Its media waits while any neighbor sends work. Both waits are bounded, since a neighbor may lie.
 
 use std::time::Duration;
@@ -57,10 +57,12 @@ impl Scheduler {
         }
     }
 
-    /// Returns until when a neighbor of a higher rank is taken to have work that `relay` has not answered.
+    /// Returns until when the leader is taken to have work that `relay` has not answered.
+    /// Followers do not wait for each other, which would cost each of them a round trip in turn.
     pub(super) fn find_stream_deadline(&self, relay: &Remote) -> Duration {
+        let leader_rank = (self.iter_relay_neighbors(relay).map(|(rank, _)| rank)).max();
         self.find_upload_deadline(relay, |state, rank| {
-            state.has_unanswered_work && rank > self.get_rank()
+            state.has_unanswered_work && Some(rank) == leader_rank && rank > self.get_rank()
         })
     }
 

@@ -111,7 +111,7 @@ impl Link {
     pub fn get_upload_state(&self) -> UploadState {
         let has_work = self.offerer.has_outstanding_work();
         UploadState {
-            has_unanswered_work: has_work || self.has_open_stream(),
+            has_unanswered_work: has_work,
             is_sending_work: !self.streams.messages.is_empty()
                 || (has_work && !self.server.is_idle()),
         }

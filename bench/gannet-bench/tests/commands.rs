@@ -224,6 +224,13 @@ fn hosts_converge_through_two_relays() {
         "merge host0/record.json host1/record.json --output all.json",
         0,
     );
+    let arguments = "merge all.json --interval whole=0..3";
+    let intervals = run_bench(directory, arguments, 0)["intervals"].take();
+    assert_eq!(
+        intervals[0]["groups"][0]["sample_count"],
+        report["groups"][0]["sample_count"]
+    );
+    assert_eq!(intervals[0]["groups"][1]["name"], "all");
     let pooled = run_bench(directory, "pool all.json all.json", 0);
     let group = &report["groups"][0];
     assert_eq!(
@@ -397,6 +404,14 @@ fn damaged_media_and_checkouts_are_violations() {
     let report = run_bench(directory.path(), &arguments, 1);
     assert_violation(&report, "was visible with wrong content");
     assert_violation(&report, "are correct, expected");
+    let read_file =
+        |name| std::fs::read_to_string(directory.path().join("run/violations").join(name));
+    assert!(
+        read_file("violations.txt")
+            .unwrap()
+            .contains("was visible with wrong content")
+    );
+    assert!(read_file("device-0.log").unwrap().contains("\"verdict\""));
 }
 
 #[test]

@@ -225,13 +225,15 @@ impl Sealer {
     }
 
     /// Makes the index agree with `packs`, which the bucket's catalog lists for `repository`, and restores its copied blocks.
-    /// [`BlockStore::register_roots`] is due afterwards.
+    /// [`BlockStore::register_roots`] is due afterwards. `wait_for_turn` is called between steps, with no lock held.
     pub fn load_repository(
         &self,
         repository: &RepositoryId,
         packs: &[PackInfo],
+        wait_for_turn: &(dyn Fn() + Sync),
     ) -> Result<(), SealError> {
-        (self.0).reconcile_packs(BUCKET_VOLUME, repository, packs)?;
+        (self.0).reconcile_packs(BUCKET_VOLUME, repository, packs, wait_for_turn)?;
+        wait_for_turn();
         self.0.load_copied_blocks(repository)
     }
 

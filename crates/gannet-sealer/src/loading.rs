@@ -29,6 +29,7 @@ impl Shared {
         volume: i64,
         repository: &RepositoryId,
         listed: &[PackInfo],
+        wait_for_turn: &(dyn Fn() + Sync),
     ) -> Result<(), SealError> {
         let listed = listed.iter().copied();
         let listed = listed.filter(|pack| pack.kind == PackKind::Content);
@@ -59,7 +60,7 @@ impl Shared {
                 trailer_bytes > MAX_SORTED_TRAILER_BYTES
             });
             let page = Vec::from_iter(unknown.drain(..end.map_or(unknown.len(), |end| end + 1)));
-            result = result.and(self.load_packs(volume, repository, &page));
+            result = result.and(self.load_packs(volume, repository, &page, wait_for_turn));
         }
         result
     }
@@ -70,9 +71,13 @@ impl Shared {
         volume: i64,
         repository: &RepositoryId,
         packs: &[PackInfo],
+        wait_for_turn: &(dyn Fn() + Sync),
     ) -> Result<(), SealError> {
         let location = self.get_location(volume)?;
-        let read_index = |pack: &_| read_pack_index(&*location, volume, pack);
+        let read_index = |pack: &_| {
+            wait_for_turn();
+            read_pack_index(&*location, volume, pack)
+        };
         let (mut loaded, mut result) = (Vec::new(), Ok(()));
         for index in map_in_parallel(packs, LOADING_THREAD_COUNT, read_index) {
             match index {
@@ -87,7 +92,12 @@ impl Shared {
         }
         if !loaded.is_empty() {
             (self.store).begin_sealed_packs(loaded.iter_mut().map(|(pack, _)| pack))?;
-            (self.store).commit_sealed_packs(repository, &loaded, PackOrigin::Loaded)?;
+            (self.store).commit_sealed_packs(
+                repository,
+                &loaded,
+                PackOrigin::Loaded,
+                wait_for_turn,
+            )?;
         }
         result
     }
@@ -101,7 +111,8 @@ impl Shared {
             .extend(usage.filter_map(|(id, number, _)| (number == volume.number).then_some(id)));
         let mut result = Ok(());
         for repository in &repositories {
-            let reconcile = |packs: Vec<_>| self.reconcile_packs(volume.number, repository, &packs);
+            let reconcile =
+                |packs: Vec<_>| self.reconcile_packs(volume.number, repository, &packs, &|| ());
             result = result.and(
                 directory
                     .list_packs(repository)

@@ -98,7 +98,7 @@ impl Shared {
         }
         for (repository, packs) in &committed {
             self.copies.lock().copied_bytes.remove(repository);
-            (self.store).commit_sealed_packs(repository, packs, PackOrigin::Written)?;
+            (self.store).commit_sealed_packs(repository, packs, PackOrigin::Written, &|| ())?;
             report.has_progress = true;
         }
         for (repository, spool) in (plan.spools.iter()).filter(|(id, _)| !failed.contains(id)) {

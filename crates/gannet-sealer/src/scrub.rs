@@ -25,7 +25,7 @@ impl Sealer {
             shared.check_running()?;
             let packs = catalog.list_shard(index)?;
             for packs in packs.chunk_by(|left, right| left.repository == right.repository) {
-                result = result.and(self.load_repository(&packs[0].repository, packs));
+                result = result.and(self.load_repository(&packs[0].repository, packs, &|| ()));
             }
         }
         let mut damaged = shared.store.list_damaged_packs()?;

@@ -126,6 +126,12 @@ impl RebuildQueue {
         None
     }
 
+    /// Waits while a device waits for another repository than `repository`, since all share the indexes' writers.
+    fn wait_for_turn(&self, repository: &RepositoryId) {
+        let must_wait = |state: &mut QueueState| state.must_wait(repository);
+        self.changed.wait_while(&mut self.state.lock(), must_wait);
+    }
+
     /// Records that `job` has failed, and waits. Returns whether to try again.
     fn record_failure(&self, job: Job, error: &RelayError) -> bool {
         let (error, mut state) = (format_causes(error), self.state.lock());
@@ -133,6 +139,7 @@ impl RebuildQueue {
             tracing::error!(%error, ?job, "cannot restore from the bucket, and will retry");
         }
         state.errors.insert(job, error);
+        self.changed.notify_all();
         (self.changed).wait_while_for(&mut state, |state| !state.is_stopped, RETRY_DELAY);
         state.taken_jobs.remove(&job);
         !state.is_stopped
@@ -158,6 +165,14 @@ impl RebuildQueue {
 impl QueueState {
     fn is_complete(&self) -> bool {
         self.repositories.is_empty() && self.unlisted_shards.is_empty()
+    }
+
+    /// Returns whether the restore of `repository` is to pause. A request that fails pauses no other.
+    fn must_wait(&self, repository: &RepositoryId) -> bool {
+        let mut requested = (self.requests.iter()).filter_map(|prefix| self.find_job(prefix));
+        !self.is_stopped
+            && requested.any(|job| !self.errors.contains_key(&job))
+            && !self.requests.contains(&repository.get_prefix())
     }
 
     /// Returns the next step toward serving the repositories with `prefix`.
@@ -264,11 +279,19 @@ impl Rebuild {
 
     fn restore_repository(&self, repository: RepositoryId) -> Result<(), RelayError> {
         let accounting = &*self.administration.accounting;
+        let wait_for_turn = || self.queue.wait_for_turn(&repository);
         let is_stopped = || self.queue.state.lock().is_stopped;
         let packs = self.queue.state.lock().repositories[&repository].clone();
         thread::scope(|scope| {
-            let content = scope.spawn(|| accounting.sealer.load_repository(&repository, &packs));
-            let history = (self.bucket).restore_history(&accounting.store, repository, &is_stopped);
+            let content = scope.spawn(|| {
+                accounting
+                    .sealer
+                    .load_repository(&repository, &packs, &wait_for_turn)
+            });
+            let history = (self.bucket).restore_history(&accounting.store, repository, &|| {
+                wait_for_turn();
+                is_stopped()
+            });
             content.join().expect("loading does not panic")?;
             Ok::<_, RelayError>(history?)
         })?;
@@ -292,5 +315,34 @@ impl Drop for RebuildThread {
         self.0.state.lock().is_stopped = true;
         self.0.changed.notify_all();
         drop(self.1.take().map(JoinHandle::join));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn background_restore_pauses_for_a_request_unless_that_fails_or_is_its_own() {
+        let (queue, ids) = (
+            RebuildQueue::new(true),
+            [1, 2].map(|byte| RepositoryId([byte; 32])),
+        );
+        for id in ids {
+            queue.complete_job(Job::ListShard(id.0[0]), [(id, Vec::new())].into());
+        }
+        let list_paused = || ids.map(|id| queue.state.lock().must_wait(&id));
+        assert_eq!(list_paused(), [false, false]);
+        queue.request_restore(&ids[0].get_prefix());
+        assert_eq!(list_paused(), [false, true]);
+        queue
+            .state
+            .lock()
+            .errors
+            .insert(Job::Restore(ids[0]), String::new());
+        assert_eq!(list_paused(), [false, false]);
+        queue.request_restore(&ids[1].get_prefix());
+        queue.complete_job(Job::Restore(ids[1]), BTreeMap::new());
+        assert_eq!(list_paused(), [false, false]);
     }
 }

@@ -130,7 +130,7 @@ fn add_entries(store: &BlockStore, rank: usize, first_index: u64, count: u64) {
         .begin_sealed_packs(packs.iter_mut().map(|(pack, _)| pack))
         .unwrap();
     store
-        .commit_sealed_packs(&repository, &packs, PackOrigin::Loaded)
+        .commit_sealed_packs(&repository, &packs, PackOrigin::Loaded, &|| ())
         .unwrap();
 }
 

@@ -118,7 +118,7 @@ impl Content {
             catalog.connect()?;
             if catalog.is_rebuilding() {
                 for id in sealer.load_copies()?.iter().chain([&REPOSITORY]) {
-                    sealer.load_repository(id, &catalog.list_packs(id)?)?;
+                    sealer.load_repository(id, &catalog.list_packs(id)?, &|| ())?;
                 }
                 sealer.finish_rebuild()?;
             }

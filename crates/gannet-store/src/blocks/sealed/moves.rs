@@ -120,11 +120,13 @@ impl BlockStore {
 
     /// Indexes the durable `packs` of `repository`, each given with all its blocks, in several transactions.
     /// A loaded pack has begun with an entry count of 0, so that an interruption does not make the rest garbage.
+    /// `wait_for_turn` is called before each transaction.
     pub fn commit_sealed_packs(
         &self,
         repository: &RepositoryId,
         packs: &[(SealedPack, Vec<SealedEntry>)],
         origin: PackOrigin,
+        wait_for_turn: &dyn Fn(),
     ) -> Result<(), StoreError> {
         let rows = (packs.iter())
             .flat_map(|(pack, entries)| entries.iter().map(move |entry| (entry, pack)));
@@ -133,6 +135,7 @@ impl BlockStore {
         rows.sort_unstable_by_key(|(entry, pack)| (&entry.id, Reverse(pack.object)));
         let mut pages = rows.chunks(MAX_INSERTED_ROWS).peekable();
         while let Some(page) = pages.next() {
+            wait_for_turn();
             self.write_repository(repository, |connection, number| {
                 if !self.get_refused_repositories().read().contains(repository) {
                     insert_entries(connection, (repository, number), page, origin)?;

@@ -475,3 +475,37 @@ fn torn_copy_in_another_pack_is_erased_with_its_block() {
     erase_blocks(&store, |index| index == 0, &|| true);
     assert_eq!(count_copies(), 0);
 }
+
+/// A power loss can keep the later pages of a record, and lose the one with its header.
+#[test]
+fn torn_copy_without_its_header_is_erased_too() {
+    for is_last in [false, true] {
+        let (directory, other_directory) = (tempdir().unwrap(), tempdir().unwrap());
+        let (block, mut blocks) = (create_block(0), [create_block(0), create_block(1)]);
+        blocks.rotate_left(is_last.into());
+        (open_store(other_directory.path()).put_blocks(&REPOSITORY, &blocks)).unwrap();
+        let mut bytes = fs::read(&list_files(other_directory.path(), ".pack")[0]).unwrap();
+        let find_copy =
+            |bytes: &[u8]| (bytes.windows(64)).position(|part| *part == block.as_bytes()[..64]);
+        let offset = find_copy(&bytes).unwrap();
+        bytes[offset - 84..offset].fill(0);
+
+        (open_store(directory.path()).put_blocks(&REPOSITORY, std::slice::from_ref(&block)))
+            .unwrap();
+        let pack = list_files(directory.path(), ".pack").remove(0);
+        fs::write(pack.with_file_name("0123456789abcdef.pack"), bytes).unwrap();
+        let store = open_store(directory.path());
+        let history = gannet_store::Store::open(&directory.path().join("history")).unwrap();
+        store.register_roots(&history, &REPOSITORY, None).unwrap();
+        erase_blocks(&store, |index| index == 0, &|| true);
+        for path in list_files(directory.path(), ".pack") {
+            assert_eq!(find_copy(&fs::read(path).unwrap()), None);
+        }
+        assert!(
+            (store
+                .read_block(&REPOSITORY, &create_block(1).get_id())
+                .unwrap())
+            .is_some()
+        );
+    }
+}

@@ -46,7 +46,12 @@ impl BlockStore {
     /// A pack that fails is skipped, and its error is returned after the others are done.
     pub fn compact_packs(&self, should_continue: StepCallback) -> Result<bool, StoreError> {
         let released = self.free_released_records();
+        let has_work = !self.list_sparse_packs()?.is_empty();
         let is_complete = self.compact_sparse_packs(should_continue)?;
+        if has_work && is_complete {
+            // The log of the moves would otherwise keep up to 512 KiB of the freed space. A failure costs only that.
+            drop(self.get_index().truncate_wal());
+        }
         released.map(|()| is_complete)
     }
 

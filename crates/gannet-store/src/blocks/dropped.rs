@@ -145,7 +145,15 @@ pub(super) fn insert_damaged_copy(
     Ok(())
 }
 
-/// Has the next compaction remove every damaged copy of `block`.
+/// Records that `pack` has bytes without a header, which may be a copy of any block.
+pub(super) fn insert_headerless_copy(
+    connection: &Connection,
+    pack: &Pack,
+) -> Result<(), StoreError> {
+    insert_damaged_copy(connection, &PLACEHOLDER_REPOSITORY, pack, &BlockId::ZERO)
+}
+
+/// Has the next compaction remove every damaged copy of `block`, and those without a header.
 pub(crate) fn erase_damaged_copies(
     connection: &Connection,
     repository: &RepositoryId,
@@ -153,7 +161,8 @@ pub(crate) fn erase_damaged_copies(
 ) -> Result<(), StoreError> {
     let pack_numbers: Vec<i64> = connection
         .prepare_cached(
-            "DELETE FROM damaged_copies WHERE repository = ?1 AND id = ?2 RETURNING pack",
+            "DELETE FROM damaged_copies WHERE (repository = ?1 AND id = ?2)
+             OR (repository = zeroblob(32) AND id = zeroblob(32)) RETURNING pack",
         )?
         .query_map((&repository.0, &block.0), |row| row.get(0))?
         .collect::<Result<_, _>>()?;

@@ -22,7 +22,7 @@ use rusqlite::{Connection, OptionalExtension, Row};
 use super::{
     BlockStore,
     compaction::mark_sparse,
-    dropped::{insert_damaged_copy, insert_unreadable_range},
+    dropped::{insert_damaged_copy, insert_headerless_copy, insert_unreadable_range},
     index::{self, BlockLocation, BlockRecord},
     replacement::get_final_name,
     volume::Volume,
@@ -211,13 +211,18 @@ impl BlockStore {
             .max(range.end.saturating_sub(MAX_UNCOMMITTED_BYTES));
         let mut scanner = create_scanner(lease, range.clone());
         let (mut adopted_count, mut readable_end) = (0, range.start);
+        // The end of the bytes that headers account for.
+        let mut described_end = range.start;
         loop {
             let mut records: BTreeMap<RepositoryId, Vec<BlockRecord>> = BTreeMap::new();
-            let (mut record_count, mut has_duplicates) = (0, false);
+            let (mut record_count, mut has_duplicates, mut has_headerless_bytes) =
+                (0, false, false);
             let (mut gaps, mut damaged_copies) = (Vec::new(), Vec::new());
             while record_count < MAX_ADOPTED_RECORDS
                 && let Some((repository, record, bytes)) = read_record(&mut scanner, lease)?
             {
+                has_headerless_bytes |= record.offset > described_end;
+                described_end = record.get_end();
                 let Some(bytes) = bytes else {
                     damaged_copies.push((repository, record.id));
                     continue;
@@ -264,6 +269,9 @@ impl BlockStore {
                 }
                 for (repository, block) in &damaged_copies {
                     insert_damaged_copy(connection, repository, &lease.pack, block)?;
+                }
+                if has_headerless_bytes || (is_last && range.end > described_end) {
+                    insert_headerless_copy(connection, &lease.pack)?;
                 }
                 for gap in &gaps {
                     insert_unreadable_range(connection, &lease.pack, gap)?;

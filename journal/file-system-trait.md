@@ -34,21 +34,13 @@ and a user's save that is half written when the scan reads it.
 
 ## What it found
 
-`bugs/sim13-1.md` to `sim13-6.md` and `sim14-*.md`, in about 10,000 seeds. It also reached `bugs/flush13-1.md`, which had just been seen on Btrfs.
+`bugs/sim13-1.md` to `sim13-7.md` and `sim14-*.md`, in about 10,000 seeds. It also reached `bugs/flush13-1.md`, which had just been seen on Btrfs.
 
 Leads that remain:
 - On FAT with a sender's clock ahead, and once on Windows after a race, a database's own WAL is reported as foreign. Nothing is lost, but updates wait until a program opens and closes the database.
 - A commit that races with the deletion of a file set can publish half of the deletion, until the next commit.
 - Three violations were seen once each and not explained before the seeds changed: a set with parts of two saves, a directory that differed from its tree while SQLite's checkpoint thread still ran, and
   an edit that no user made (before the fix of `flush13-1`).
-
-### sim13-7: On simulated Windows, a stale save of a database dropped a colleague's row (open)
-
-- **Found by** the directory simulation: `gannet-sim --directories --seed 1167 --count 1 --trace`, until the seeds next change. It is the only lost record in about 1,450 seeds.
-- **How it shows.** Merging is off. A program loads `s/d.gpkg` and closes it, an update adds a row, and the program replaces the file with its stale copy and a row of its own. The commit supersedes the update,
-  so the colleague's row is in no current file. It is still in the history. No fault is injected in these steps.
-- **Cause.** Not diagnosed. The oracle may demand more than content can show. The simulated NTFS had also just begun to set the access time at every read, so check that first.
-- **Not fixed.**
 
 ## Planted faults
 

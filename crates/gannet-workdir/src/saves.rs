@@ -307,10 +307,9 @@ impl Workdir {
             }
             _ => self.was_never_read(path, &*self.open_guarded(directory, path)?, &record.stat),
         };
-        directories
-            .open_parent(path)
-            .and_then(check_file)
-            .unwrap_or(false)
+        // A wrong answer here would drop a base, where one about an update only makes a conflict.
+        !self.get_semantics().may_hide_reads
+            && (directories.open_parent(path).and_then(check_file)).unwrap_or(false)
     }
 }
 

@@ -301,6 +301,7 @@ impl Workdir {
                         (fs::symlink_metadata(self.root_path.join(&*task.path)))
                             .is_ok_and(|metadata| has_unread_mark(&metadata, &record.stat))
                             && self.has_access_times().unwrap_or(false)
+                            && !self.get_semantics().may_hide_reads
                     }
                     false => {
                         record.is_database()

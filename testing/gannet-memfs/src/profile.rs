@@ -184,6 +184,7 @@ impl Profile {
     pub(crate) fn get_semantics(&self) -> Semantics {
         Semantics {
             reads_keep_access_times: self.system == System::Linux,
+            may_hide_reads: self.system == System::Windows,
             can_remove_open_files: self.system != System::Windows,
             always_detects_open_databases: self.system == System::Windows,
             may_normalize_names: self.system == System::MacOs,

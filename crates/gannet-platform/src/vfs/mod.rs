@@ -58,6 +58,8 @@ pub trait FileSystem: Debug + Send + Sync {
 pub struct Semantics {
     /// Whether reading a file from [`DirectoryHandle::open_file`] leaves its access time as it is.
     pub reads_keep_access_times: bool,
+    /// Whether a read may leave no trace in an access time that is recent or in the future. NTFS delays that update.
+    pub may_hide_reads: bool,
     /// Whether a file can be deleted whatever program has it open.
     pub can_remove_open_files: bool,
     /// Whether [`FileHandle::is_database_open`] and [`File::run_exclusively`] work even where

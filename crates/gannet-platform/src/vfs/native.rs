@@ -249,6 +249,7 @@ impl DirectoryHandle for crate::Directory {
     fn get_semantics(&self) -> Semantics {
         Semantics {
             reads_keep_access_times: cfg!(target_os = "linux"),
+            may_hide_reads: cfg!(windows),
             can_remove_open_files: cfg!(unix),
             always_detects_open_databases: cfg!(windows),
             may_normalize_names: cfg!(target_vendor = "apple"),

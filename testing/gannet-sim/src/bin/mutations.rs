@@ -184,6 +184,12 @@ const MUTATIONS: &[Mutation] = &[
         ["|_| true", "|_| false"],
     ),
     run_scenarios!(
+        "sim13-7",
+        "scenarios: drop a base by an access time of NTFS",
+        "gannet-workdir/src/saves.rs",
+        ["!self.get_semantics().may_hide_reads", "true"],
+    ),
+    run_scenarios!(
         "sim13-2",
         "scenarios: suspend one part of a set",
         "gannet-workdir/src/durability.rs",

@@ -16,6 +16,20 @@ pub fn format_message(action: &str, name: &str) -> String {
     format!("{action}{SEPARATOR}{name}{SUFFIX}")
 }
 
+/// Returns the client that `message` names, if [`format_message`] wrote it.
+pub fn parse_message(message: &str) -> Option<&str> {
+    let (_, name) = message.strip_suffix(SUFFIX)?.split_once(SEPARATOR)?;
+    Some(name).filter(|name| is_valid_name(name))
+}
+
+/// Names the author of a change that the device `device` signed, for `editor` if that is a gateway client.
+pub fn format_author(editor: Option<&str>, device: String) -> String {
+    match editor {
+        Some(editor) => format!("{editor} (through {device})"),
+        None => device,
+    }
+}
+
 impl LogEntry {
     /// Returns the name of the author, or the start of its key, after that of the gateway client if there is one.
     pub fn format_author(&self) -> String {
@@ -23,10 +37,7 @@ impl LogEntry {
             true => format!("{:.12}", self.author.signing),
             false => self.author_name.clone(),
         };
-        match self.get_editor() {
-            Some(editor) => format!("{editor} (through {device})"),
-            None => device,
-        }
+        format_author(self.get_editor(), device)
     }
 
     /// Returns the gateway client for which the author says that it wrote this operation.
@@ -34,10 +45,6 @@ impl LogEntry {
         let LogEvent::Changed(payload) = &self.event else {
             return None;
         };
-        let (_, name) = payload
-            .message
-            .strip_suffix(SUFFIX)?
-            .split_once(SEPARATOR)?;
-        Some(name).filter(|name| is_valid_name(name))
+        parse_message(&payload.message)
     }
 }

@@ -36,8 +36,8 @@ pub use self::{
     naming::{LiveVersion, Named, select_named},
     origin::{
         Difference, MAX_COMPARED_BYTES, MAX_UNREDUCED_BYTES, MissingRecords, Origin, RecordedSave,
-        SaveEvidence, StaleSave, UpdateChanges, find_origin, find_upload_origin, is_mostly_shared,
-        reduce_texts,
+        SaveEvidence, StaleSave, UpdateChanges, find_large_upload_origin, find_origin,
+        find_upload_origin, is_mostly_shared, reduce_texts,
     },
     renames::{PathMatch, pair_paths},
     rewrites::list_rewritten_paths,

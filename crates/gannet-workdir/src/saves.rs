@@ -259,6 +259,7 @@ impl Workdir {
             }
             Ok(())
         })?;
+        roots.extend(self.repository.manage_files().list_editor_roots()?);
         Ok(roots)
     }
 

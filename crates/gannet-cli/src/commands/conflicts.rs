@@ -24,7 +24,7 @@ pub fn list_conflicts(context: &mut Context) -> Result<()> {
             .describe_conflict(&tree, &conflict.path)?;
         let base = details.bases.first().map(ToString::to_string);
         let versions = (named_entry.iter().chain(&conflict.copies))
-            .map(|entry| Ok((entry, authors.get_name(entry)?)))
+            .map(|entry| Ok((entry, authors.get_editor_name(entry)?)))
             .collect::<Result<Vec<_>>>()?;
         let copies: Vec<_> = conflict
             .copies

@@ -71,6 +71,29 @@ class EditorTest(CampTest):
         self.assertEqual(a.put("nests.gpkg", add_nests(BASE, "a1")), "committed")
         self.check_nests("office", "a1")
 
+    def test_large_database_is_compared_by_pages(self):
+        rows = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 130) SELECT i, zeroblob(1 << 20) FROM n"
+        large = edit_database(BASE, f"CREATE TABLE tiles (id INTEGER PRIMARY KEY, data BLOB); INSERT INTO tiles {rows}")
+        a, b = self.start_tablets(2, {"nests.gpkg": large})
+        self.edit_in_office({"nests.gpkg": add_nests(large, "office")})
+        downloaded, _ = a.get("nests.gpkg"), b.get("nests.gpkg")
+        self.assertEqual([a.put("nests.gpkg", add_nests(downloaded, "a")), b.put("nests.gpkg", add_nests(large, "b"))], ["committed"] * 2)
+        self.check_nests("office", "a", "b")
+
+    def test_compacted_laptop_merges_offline(self):
+        (a,) = self.start_tablets(1)
+        for count in range(1, 4):
+            # Each is stored whole, so that no delta keeps the tablet's base.
+            names = [random.Random(count).randbytes(60_000).hex()]
+            self.edit_in_office({"nests.gpkg": add_nests(BASE, *names)})
+            self.laptop.write("nests.gpkg", add_nests(BASE, *names, "laptop"))
+            self.converge()
+        self.laptop.run("compact")
+        self.relay.stop()
+        a.get("nests.gpkg")
+        self.assertEqual(a.put("nests.gpkg", add_nests(BASE, "a")), "committed")
+        self.assertEqual(list_names(a.get("nests.gpkg")), sorted([*list_names(BASE), *names, "laptop", "a"]))
+
     def test_second_copy_and_intermediate_copy_lose_nothing(self):
         (a,) = self.start_tablets(1)
         intermediate = add_nests(BASE, "a1")
@@ -182,6 +205,7 @@ class EditorTest(CampTest):
                     self.assertEqual(self.list_conflicts(), ["nests.gpkg"])
                     question = self.office.run("conflicts").stdout.decode()
                     self.assertIn(f"11 of {renumbered} (through laptop) becomes 12", question)
+                    self.assertIn(f"by {renumbered} (through laptop)", question)
 
     def test_photograph_named_after_the_merged_file_is_no_conflict(self):
         a, b = self.start_tablets(2)

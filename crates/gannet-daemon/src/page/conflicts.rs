@@ -54,7 +54,7 @@ pub(super) fn list_conflicts(call: &Call) -> ApiResult {
         let names = named_entry
             .iter()
             .chain(&conflict.copies)
-            .map(|entry| authors.get_name(entry));
+            .map(|entry| authors.get_editor_name(entry));
         rows.push(json!({
             "path": conflict.path.as_str(),
             "part_count": parts.len(),
@@ -80,7 +80,7 @@ pub(super) fn compare_versions(call: &Call) -> ApiResult {
             let line_count = (texts[other].as_ref().zip(text.as_ref()))
                 .map(|(dropped, kept)| count_missing_lines(dropped, kept));
             dropped.push(json!({
-                "author": authors.get_name(&versions[other][0])?,
+                "author": authors.get_editor_name(&versions[other][0])?,
                 "line_count": line_count,
                 "names": list_different_parts(&versions[other], parts),
             }));
@@ -100,7 +100,7 @@ pub(super) fn compare_versions(call: &Call) -> ApiResult {
         });
         descriptions.push(json!({
             "path": entry.path.as_str(),
-            "author": authors.get_name(entry)?,
+            "author": authors.get_editor_name(entry)?,
             "modified": parts.iter().map(FileEntry::get_modification_time).max(),
             "size": parts.iter().map(|part| part.size).fold(0, u64::saturating_add),
             "part_count": parts.len(),
@@ -162,7 +162,7 @@ pub(super) fn resolve_conflict(call: &Call) -> ApiResult {
             let author = repository
                 .manage_members()
                 .create_author_index()?
-                .get_name(&parts[0])?;
+                .get_editor_name(&parts[0])?;
             return Err(ApiError::Refused(format!(
                 "The version by {author} has only just arrived, so nothing was dropped. Compare the versions, and choose again."
             )));

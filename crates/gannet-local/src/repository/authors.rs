@@ -3,7 +3,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use gannet_core::{PeerKey, RepositoryState, Role, SegmentEntry, list_entry_page};
-use gannet_model::member::MemberNames;
+use gannet_model::{editor, member::MemberNames};
 
 use crate::{FileEntry, LocalRepository, Result};
 
@@ -64,6 +64,18 @@ impl AuthorIndex<'_> {
     pub fn get_name(&mut self, entry: &FileEntry) -> Result<String> {
         let author = self.get_author(entry)?;
         self.get_member_name(&author)
+    }
+
+    /// Like [`Self::get_name`], and names the gateway client that made `entry`, if any. It reads the operation.
+    pub fn get_editor_name(&mut self, entry: &FileEntry) -> Result<String> {
+        let payload = (!entry.is_view())
+            .then(|| self.repository.read_payload(entry))
+            .transpose()?
+            .flatten();
+        let name = payload
+            .as_ref()
+            .and_then(|payload| editor::parse_message(&payload.message));
+        Ok(editor::format_author(name, self.get_name(entry)?))
     }
 
     /// Returns the name of the member `key`, or the start of `key` if it has none.

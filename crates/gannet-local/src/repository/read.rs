@@ -307,7 +307,7 @@ impl LocalRepository {
         index
     }
 
-    fn read_payload(&self, entry: &FileEntry) -> Result<Option<Arc<Payload>>> {
+    pub(super) fn read_payload(&self, entry: &FileEntry) -> Result<Option<Arc<Payload>>> {
         let cache = &self.0.recent_payloads;
         if let Some((_, payload)) = cache.lock().iter().rfind(|(id, _)| *id == entry.version) {
             return Ok(Some(payload.clone()));

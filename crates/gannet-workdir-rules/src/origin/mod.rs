@@ -7,6 +7,7 @@ mod changes;
 mod columns;
 mod comparison;
 mod image;
+mod large_upload;
 mod office;
 mod records;
 mod reduction;
@@ -22,6 +23,7 @@ use rawzip::{CompressionMethod, ZipArchive, ZipFileHeaderRecord, ZipSliceArchive
 
 pub use self::{
     changes::{Difference, RecordedSave, UpdateChanges},
+    large_upload::find_large_upload_origin,
     reduction::{MAX_UNREDUCED_BYTES, is_mostly_shared, reduce_texts},
     upload::find_upload_origin,
 };

@@ -363,7 +363,15 @@ fn visit_project_settings(content: &[u8], visit: &mut Visitor) -> Option<()> {
 /// Visits the rows of the user's tables.
 fn visit_database_rows(content: &[u8], visit: &mut Visitor) -> Option<()> {
     let read_range = |offset, buffer: &mut [u8]| sqlite::read_slice_range(content, offset, buffer);
-    let mut pages = sqlite::Pages::open(&read_range)?;
+    visit_database_pages(&read_range, visit)
+}
+
+/// Visits the rows of the database that `read_range` reads.
+pub(super) fn visit_database_pages(
+    read_range: sqlite::RangeReader,
+    visit: &mut Visitor,
+) -> Option<()> {
+    let mut pages = sqlite::Pages::open(read_range)?;
     let tables = pages.list_tables()?;
     for (table, root) in (tables.iter()).filter(|(table, _)| !sqlite::is_derived_table(table)) {
         pages.visit_tree(*root, &mut |number, payload| {

@@ -44,7 +44,7 @@ pub fn find_upload_origin(evidence: &impl SaveEvidence, active_count: usize) -> 
     };
     let has_lower_sequence = |index| {
         let read_both = || Some([evidence.read_saved()?, evidence.read_base(index)?]);
-        read_both().is_some_and(|[saved, base]| is_sequence_lower(&saved, &base))
+        read_both().is_some_and(|[saved, base]| has_fewer_ids(&saved, &base))
     };
     let older = (index + 1 == active_count)
         .then(|| find_origin(&select(Vec::from_iter(index..base_count))).into_stale_save())
@@ -54,7 +54,7 @@ pub fn find_upload_origin(evidence: &impl SaveEvidence, active_count: usize) -> 
     // Only assigned ids tell an edit of an older copy from one that replaced all new rows of the last upload.
     let has_assigned_ids = |older| {
         (read_contents(evidence, older, index))
-            .is_some_and(|[_, older, newer]| is_sequence_lower(&older, &newer))
+            .is_some_and(|[_, older, newer]| has_fewer_ids(&older, &newer))
     };
     if older.is_some_and(|older| !has_assigned_ids(older)) {
         return None;
@@ -110,7 +110,7 @@ fn read_contents(
 fn skips_added_key([saved, older, newer]: &[Vec<u8>; 3]) -> bool {
     let lacks_key =
         || Some(!(&list_keys(newer)? - &list_keys(older)?).is_subset(&list_keys(saved)?));
-    is_sequence_lower(older, newer) && !is_sequence_lower(saved, newer) && lacks_key() == Some(true)
+    has_fewer_ids(older, newer) && !has_fewer_ids(saved, newer) && lacks_key() == Some(true)
 }
 
 /// Returns the table and the id of each row of the database `content`, as a hash.
@@ -122,13 +122,20 @@ fn list_keys(content: &[u8]) -> Option<HashSet<u64>> {
     Some(keys)
 }
 
+/// Like [`is_sequence_lower`], for contents of any format.
+fn has_fewer_ids(content: &[u8], base: &[u8]) -> bool {
+    let [read_content, read_base] = [content, base].map(|bytes| {
+        move |offset, buffer: &mut [u8]| sqlite::read_slice_range(bytes, offset, buffer)
+    });
+    content.starts_with(sqlite::MAGIC)
+        && base.starts_with(sqlite::MAGIC)
+        && is_sequence_lower(&read_content, &read_base)
+}
+
 /// Returns whether a table of the database `content` has assigned fewer ids than in `base`, which no edit of that does.
-fn is_sequence_lower(content: &[u8], base: &[u8]) -> bool {
-    let read_tables = |content: &[u8]| {
-        content.starts_with(sqlite::MAGIC).then_some(())?;
-        let read_range =
-            |offset, buffer: &mut [u8]| sqlite::read_slice_range(content, offset, buffer);
-        let mut pages = sqlite::Pages::open(&read_range)?;
+pub(super) fn is_sequence_lower(content: sqlite::RangeReader, base: sqlite::RangeReader) -> bool {
+    let read_tables = |read_range| {
+        let mut pages = sqlite::Pages::open(read_range)?;
         let tables = pages.list_tables()?;
         Some((read_sequences(&mut pages, &tables)?, tables))
     };

@@ -20,11 +20,13 @@ mod state;
 use std::{collections::HashMap, path::PathBuf, sync::Arc, time::Instant};
 
 use gannet_content::Digest;
+use gannet_core::BlockId;
 use gannet_local::{FileEntry, LocalError, LocalRepository};
 use gannet_model::TreePath;
 use gannet_platform::vfs as fs;
 use parking_lot::Mutex;
 
+use self::{bases::ClientBase, purges::PurgedVersions, state::EditorState};
 pub use self::{
     deletions::EditorActivity,
     directories::Transfer,
@@ -32,7 +34,6 @@ pub use self::{
     save::{DigestPrefix, SaveOutcome, Upload, check_name},
     state::EditorNotice,
 };
-use self::{purges::PurgedVersions, state::EditorState};
 use crate::{FileManager, ManageFiles, WorkdirError, filesystem::is_absent, merge::KeyCache};
 
 /// The directory with the state of each editor of a repository.
@@ -182,6 +183,30 @@ impl Editor {
 
     fn manage_files(&self) -> FileManager<'_> {
         self.repository.manage_files()
+    }
+}
+
+impl FileManager<'_> {
+    /// Returns the roots of the tables that the next upload of some editor is compared and merged with.
+    pub(crate) fn list_editor_roots(&self) -> crate::Result<Vec<BlockId>> {
+        let (repository, mut roots) = (self.repository, Vec::new());
+        let Ok(entries) = fs::read_dir(get_editors_directory(repository)) else {
+            return Ok(roots);
+        };
+        let tree = repository.get_tree()?;
+        let names = entries.flatten().map(|entry| entry.file_name());
+        for id in names.filter_map(|name| u64::from_str_radix(name.to_str()?, 16).ok()) {
+            let state = EditorState::open(&get_state_directory(repository, id))?;
+            for path in (state.list_paths(None, "%")?.iter()).filter(|path| crate::has_rows(path)) {
+                for ClientBase { base, .. } in state.read_bases(path)?.get_active() {
+                    for version in &base.versions {
+                        let entry = repository.find_version(&tree, &base.source_path, version)?;
+                        roots.extend(entry.and_then(|entry| entry.content.get_root()));
+                    }
+                }
+            }
+        }
+        Ok(roots)
     }
 }
 

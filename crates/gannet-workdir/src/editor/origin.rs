@@ -4,8 +4,11 @@ use std::{cell::Cell, io::Write};
 
 use gannet_content::ContentError;
 use gannet_local::{FileEntry, Tree};
+use gannet_merge::SQLITE_MAGIC;
 use gannet_model::TreePath;
-use gannet_workdir_rules::{MAX_COMPARED_BYTES, SaveEvidence, find_upload_origin, reduce_texts};
+use gannet_workdir_rules::{
+    MAX_COMPARED_BYTES, SaveEvidence, find_large_upload_origin, find_upload_origin, reduce_texts,
+};
 
 use super::{
     Editor, EditorError, EditorResult, Upload,
@@ -120,18 +123,38 @@ impl Editor {
             system_failure: Cell::new(None),
         };
         let sizes = [vec![upload.size], evidence.list_base_sizes()].concat();
-        if sizes.iter().any(|size| *size > MAX_COMPARED_BYTES) {
+        let mut head = [0; SQLITE_MAGIC.len()];
+        let is_database = upload.file.read_exact_at(&mut head, 0).is_ok() && head == *SQLITE_MAGIC;
+        let is_large = sizes.iter().any(|size| *size > MAX_COMPARED_BYTES);
+        if is_large && !is_database {
             let write_version =
                 |index, output: &mut dyn Write| evidence.write_version(index, output);
             evidence.reduced_texts = Some(reduce_texts(sizes.len(), write_version));
         }
-        let index = find_upload_origin(&evidence, active_count);
+        let index = match is_large && is_database {
+            true if active_count == 1 => Some(0),
+            true => evidence.compare_by_pages(active_count),
+            false => find_upload_origin(&evidence, active_count),
+        };
         evidence.system_failure.take().map_or(Ok(()), Err)?;
         Ok(index.map(|index| candidates[index].clone()))
     }
 }
 
 impl Evidence<'_> {
+    /// Compares the upload with a temporary copy of each active base, since a comparison reads pages in any order.
+    fn compare_by_pages(&self, active_count: usize) -> Option<usize> {
+        let open_base = |index: usize| {
+            self.check_result(self.editor.check_space(self.bases[index].as_ref()?.size))?;
+            let copy = self.check_result(self.editor.create_spool_file())?;
+            self.write_version(index + 1, &mut &copy)?;
+            Some(move |offset, buffer: &mut [u8]| copy.read_exact_at(buffer, offset))
+        };
+        let read_upload =
+            |offset, buffer: &mut [u8]| self.upload.file.read_exact_at(buffer, offset);
+        find_large_upload_origin(&read_upload, active_count, open_base)
+    }
+
     /// Returns the upload for `index` 0, and else the base at `index - 1`.
     fn read_version(&self, index: usize) -> Option<Vec<u8>> {
         if let Some(texts) = &self.reduced_texts {

@@ -43,7 +43,7 @@ pub(super) struct EditorState(Database);
 
 impl EditorState {
     pub fn open(directory: &Path) -> Result<Self> {
-        Ok(Self(Database::open(
+        Ok(Self(Database::open_exclusive(
             &directory.join("state.sqlite"),
             SCHEMA,
         )?))

@@ -26,6 +26,8 @@ use crate::{
 
 /// More unanswered bytes than this on a stream are no keepalive, so the server should answer them.
 const MAX_KEEPALIVE_BYTES: u64 = 60;
+/// A stream that has just moved more than this is probably in a transfer, whose writer may be blocked.
+const MIN_TRANSFER_BYTES: u64 = 4000;
 /// So many probes, this far apart or a round trip if that is longer, must stay unanswered at least.
 const PROBE_COUNT: u32 = 3;
 const PROBE_INTERVAL: Duration = Duration::from_millis(600);
@@ -109,14 +111,18 @@ async fn wait_for_missing_answer(
     timing: &PathTiming,
     keepalive_interval: Duration,
 ) -> (Instant, u64) {
+    let mut previous_bytes = counters.get_bytes_sent() + counters.get_bytes_received();
     'restart: loop {
         let (start_time, sent_bytes, received_bytes) = (
             Instant::now(),
             counters.get_bytes_sent(),
             counters.get_bytes_received(),
         );
+        let total_bytes = sent_bytes + received_bytes;
+        let moved_bytes = total_bytes - std::mem::replace(&mut previous_bytes, total_bytes);
         let (mut due_time, ignored_bytes) = match timing.has_keepalives() {
             true => (None, 0),
+            false if moved_bytes > MIN_TRANSFER_BYTES => (Some(start_time), 0),
             false => (Some(start_time + keepalive_interval), MAX_KEEPALIVE_BYTES),
         };
         while due_time.is_none_or(|time| Instant::now() < time + server.get_round_trip()) {

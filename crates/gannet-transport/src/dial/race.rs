@@ -270,6 +270,14 @@ impl Race {
         answer: Answer,
     ) -> Result<(), TransportError> {
         let (route, probe_time) = (answer.route, answer.probe_time);
+        if let Some(token) = answer
+            .udp_path
+            .as_ref()
+            .and_then(udp::ProbedPath::get_token)
+        {
+            let verdicts = &mut self.plan.server.memory.lock().verdicts;
+            self.plan.prefers_tcp &= !verdicts.record_network_tag(udp::get_network_tag(token));
+        }
         if let Some(flight) = self.flights.iter_mut().find(|flight| flight.route == route) {
             if probe_time > flight.start_time {
                 flight

@@ -9,6 +9,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
+use crate::udp::NetworkTag;
+
 /// How long TCP is preferred, and how long a failed trial of TCP or an MTU black hole is remembered.
 const UDP_FAILURE_LIFETIME: Duration = Duration::from_secs(3600);
 const LONG_LIFETIME: Duration = Duration::from_secs(24 * 3600);
@@ -26,6 +28,8 @@ pub struct Verdicts {
     failed_trials: Option<(Verdict, u32)>,
     /// When large packets were first dropped. A connection checks that again by itself, so any network will do.
     mtu_black_hole_time: Option<u64>,
+    /// The public network of the latest answered probe. Many networks have the same local address and round trip.
+    network_tag: Option<NetworkTag>,
 }
 
 /// What tells one network from another.
@@ -76,6 +80,15 @@ impl Verdicts {
 
     pub(super) fn record_udp_failure(&mut self, network: Network) {
         (self.udp_failure, self.failed_trials) = (Some(Verdict::new(network)), None);
+    }
+
+    /// Takes the `tag` of a probe's answer. Returns whether it ends a verdict against UDP from another network.
+    pub(super) fn record_network_tag(&mut self, tag: NetworkTag) -> bool {
+        let has_moved = self
+            .network_tag
+            .replace(tag)
+            .is_some_and(|known| known != tag);
+        has_moved && self.udp_failure.take().is_some()
     }
 
     pub(super) fn forget_udp_failure(&mut self) {
@@ -147,6 +160,16 @@ mod tests {
         ] {
             verdicts.udp_failure = Some(Verdict { network, time });
             assert!(!verdicts.has_udp_failure(network));
+        }
+    }
+
+    #[test]
+    fn udp_failure_ends_when_the_public_network_changes() {
+        let (mut verdicts, network) = (Verdicts::default(), create_network(2, 50));
+        verdicts.record_udp_failure(network);
+        for (tag, expected) in [([1, 1], true), ([1, 1], true), ([2, 2], false)] {
+            assert_eq!(verdicts.record_network_tag(tag), !expected);
+            assert_eq!(verdicts.has_udp_failure(network), expected);
         }
     }
 

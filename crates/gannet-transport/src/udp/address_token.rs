@@ -9,6 +9,13 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 const PERIOD_SECONDS: u64 = 60;
 
 pub(crate) type AddressToken = [u8; 8];
+/// The first bytes of a token. They depend only on the client's public network, so they tell one network from another.
+/// Those of release 0.4.0 change with each period.
+pub(crate) type NetworkTag = [u8; 2];
+
+pub(crate) fn get_network_tag(token: AddressToken) -> NetworkTag {
+    [token[0], token[1]]
+}
 
 /// A token, and the packets that the server may send before the client has confirmed the handshake.
 #[derive(Clone, Copy)]
@@ -51,6 +58,39 @@ impl TokenIssuer {
 
     fn compute_token(&self, ip: IpAddr, period: u64) -> AddressToken {
         let hash = blake3::keyed_hash(&self.key, format!("{period} {ip}").as_bytes());
-        std::array::from_fn(|index| hash.as_bytes()[index])
+        let tag = compute_network_tag(ip);
+        std::array::from_fn(|index| *tag.get(index).unwrap_or(&hash.as_bytes()[index]))
+    }
+}
+
+/// Hashes the /24 or /48 of `ip`, since a NAT may have a pool of addresses.
+fn compute_network_tag(ip: IpAddr) -> NetworkTag {
+    let hash = match ip.to_canonical() {
+        IpAddr::V4(ip) => blake3::hash(&ip.octets()[..3]),
+        IpAddr::V6(ip) => blake3::hash(&ip.octets()[..6]),
+    };
+    [hash.as_bytes()[0], hash.as_bytes()[1]]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tag_depends_on_the_network_and_the_rest_on_the_address_and_the_server() {
+        let [first, second] = [(); 2].map(|()| TokenIssuer::new());
+        let [ip, neighbor_ip, other_ip] =
+            ["192.0.2.1", "192.0.2.9", "198.51.100.1"].map(|text| text.parse().unwrap());
+        let token = first.issue_token(ip);
+        assert_eq!(
+            get_network_tag(second.issue_token(neighbor_ip)),
+            get_network_tag(token)
+        );
+        assert_ne!(
+            get_network_tag(first.issue_token(other_ip)),
+            get_network_tag(token)
+        );
+        assert!(first.is_valid(&token, ip));
+        assert!(!first.is_valid(&token, neighbor_ip) && !second.is_valid(&token, ip));
     }
 }

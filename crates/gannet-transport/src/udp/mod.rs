@@ -34,6 +34,7 @@ use super::{
     early_data::Attempt, noise::Initiator, port_sharing::PortSharing,
 };
 use address_token::{AddressToken, AnswerPermit};
+pub(super) use address_token::{NetworkTag, get_network_tag};
 pub use connections::UdpConnections;
 use endpoint::{Endpoint, Path, Validation};
 pub use flow::IDLE_TIMEOUT;

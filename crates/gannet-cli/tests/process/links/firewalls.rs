@@ -36,7 +36,7 @@ fn add_profiled_device(site: &Site, profile: &str) -> (LinkId, Device) {
 }
 
 #[test]
-fn second_sync_sends_no_data_over_udp_that_was_blocked_after_its_handshake() {
+fn udp_that_was_blocked_after_its_handshake_carries_no_data_until_the_network_changes() {
     let Some(site) = Site::start(create_link(200, [8000; 2]), &[]) else {
         return;
     };
@@ -53,6 +53,20 @@ fn second_sync_sends_no_data_over_udp_that_was_blocked_after_its_handshake() {
     push_file(&alice, 5, 100_000);
     let rules = Process::spawn(Command::new("nft").args(["list", "ruleset"])).wait();
     rules.assert_stdout_contains("counter packets 0 ");
+
+    // The relay sees each route as one address, so the last of these is in another /24.
+    let add_route = |_| {
+        let link = site.emulator.add_link(create_link(200, [8000; 2]));
+        (site.emulator.add_route(link, site.relay_link, RELAY_PORT)).unwrap()
+    };
+    let other_ip = Vec::from_iter((0..256).map(add_route))[255].ip();
+    let chain = "add chain inet site other { type nat hook output priority -100; }";
+    run_tool(
+        "nft",
+        &format!("{chain}; add rule inet site other ip daddr 10.64.0.0/24 dnat ip to {other_ip}"),
+    );
+    push_file(&alice, 6, 100_000);
+    assert!(read_verdicts(&alice)["udp_failure"].is_null());
 }
 
 #[test]

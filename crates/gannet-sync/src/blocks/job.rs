@@ -100,6 +100,8 @@ pub(super) enum Completion {
 pub(super) enum LinkCompletion {
     Remote(RemoteRecord),
     Answer(Message),
+    /// The result of a job that read the states of a repository's roots, and the link's count of its losses before that.
+    Lookup(RepositoryId, u64, Box<LinkCompletion>),
     /// The answer to a query about this repository.
     Queried(RepositoryId, Message),
     Examined(OfferResults, OfferTerms),

@@ -480,3 +480,31 @@ fn upload_resumes_in_a_round_trip_after_its_process_was_killed() {
         assert!(world.get_report(connection).sent_bytes < file.bytes - 4000);
     }
 }
+
+#[test]
+fn answer_that_a_loss_has_overtaken_does_not_end_the_offers_of_a_root() {
+    use gannet_core::ReleasedRoot;
+    use rand::RngExt;
+    for seed in 0..400 {
+        let mut world = World::new(seed);
+        world.max_job_delay = SECOND;
+        let ([device], relay) = (world.add_devices(), world.add_node(PartyKind::Relay));
+        let files =
+            [&[device, relay][..], &[device]].map(|holders| world.add_file(2, 100, holders));
+        let state = ReleasedRoot {
+            is_approved: false,
+            is_purged: true,
+        };
+        let withdrawn = [(files[1].root, state)].into();
+        (world.nodes[relay].storage).apply_releases(REPOSITORY, &withdrawn, &[]);
+        world.connect(device, relay, Shape::new(10_000, 20));
+        let duration = SECOND.mul_f64(world.rng.random_range(0.0..2.0));
+        world.run_for(duration);
+        // The relay would have answered `Held` for one file and `Declined` for the other.
+        (world.nodes[relay].storage).apply_releases(REPOSITORY, &Default::default(), &[]);
+        world.lose_block(relay, REPOSITORY, files[0].list_ids()[0]);
+        world.run_for(25 * SECOND);
+        let are_complete = files.map(|file| world.is_complete(relay, &file));
+        assert_eq!(are_complete, [true; 2], "seed {seed}");
+    }
+}

@@ -72,6 +72,8 @@ pub(super) struct Link {
     has_checked: bool,
     /// Whether the peer has reported a loss. That report can overtake a stream, whose revision then vouches for nothing.
     pub has_reported_loss: bool,
+    /// By repository, the number of own losses of which the peer was told.
+    loss_counts: HashMap<RepositoryId, u64>,
     pub should_pause_peer: bool,
     /// The value of the last `Pause` that was sent.
     is_peer_paused: bool,
@@ -112,6 +114,7 @@ impl Link {
             incarnation: None,
             has_checked: false,
             has_reported_loss: false,
+            loss_counts: HashMap::new(),
             should_pause_peer: false,
             is_peer_paused: false,
             next_query_number: 0,
@@ -201,6 +204,7 @@ impl Link {
     }
 
     pub fn notify_loss(&mut self, repository: RepositoryId) {
+        *self.loss_counts.entry(repository).or_default() += 1;
         self.outbox.push_back(Message::Invalidate { repository });
     }
 
@@ -335,10 +339,25 @@ impl Link {
         shared: &mut Shared,
     ) {
         self.running_job_count -= 1;
+        self.apply_completion(completion, shared);
+    }
+
+    fn apply_completion(
+        &mut self,
+        completion: Result<LinkCompletion, BlockStorageError>,
+        shared: &mut Shared,
+    ) {
         match completion {
             Err(error) => self.error = Some(error.into()),
             Ok(LinkCompletion::Remote(record)) => self.handle_remote(record, shared),
             Ok(LinkCompletion::Answer(message)) => self.outbox.push_back(message),
+            Ok(LinkCompletion::Lookup(repository, loss_count, completion)) => {
+                self.apply_completion(Ok(*completion), shared);
+                // The answer may predate a loss whose `Invalidate` has overtaken it.
+                if loss_count != self.count_losses(&repository) {
+                    self.outbox.push_back(Message::Invalidate { repository });
+                }
+            }
             Ok(LinkCompletion::Queried(repository, answer)) => {
                 if matches!(answer, Message::Holdings { revision, .. } if revision.is_some()) {
                     self.queue_barrier(repository);
@@ -386,6 +405,29 @@ impl Link {
     ) {
         self.running_job_count += 1;
         shared.jobs.push_back(Job::for_link(self.id, work));
+    }
+
+    /// Starts a job whose answer may acknowledge or decline roots of `repository`.
+    fn start_lookup(
+        &mut self,
+        shared: &mut Shared,
+        repository: RepositoryId,
+        work: impl FnOnce(job::JobContext<'_>) -> Result<LinkCompletion, BlockStorageError>
+        + Send
+        + 'static,
+    ) {
+        let loss_count = self.count_losses(&repository);
+        self.start_job(shared, move |context| {
+            Ok(LinkCompletion::Lookup(
+                repository,
+                loss_count,
+                Box::new(work(context)?),
+            ))
+        });
+    }
+
+    fn count_losses(&self, repository: &RepositoryId) -> u64 {
+        self.loss_counts.get(repository).copied().unwrap_or(0)
     }
 
     fn load_remote(&mut self, shared: &mut Shared) {

@@ -158,9 +158,9 @@ impl Link {
                 prefixes,
             } => {
                 self.count_offers(prefixes.len())?;
-                let repository = self.granted.get(&repository).copied();
-                self.start_job(shared, move |context| {
-                    job::answer_short_offer(context.storage, number, repository, &prefixes)
+                let granted = self.granted.get(&repository).copied();
+                self.start_lookup(shared, repository, move |context| {
+                    job::answer_short_offer(context.storage, number, granted, &prefixes)
                         .map(LinkCompletion::Answer)
                 });
             }
@@ -336,7 +336,7 @@ impl Link {
         // Registered before storage is read, so that no change falls between the two.
         self.add_interest(repository);
         if self.granted.contains(&repository) {
-            self.start_job(shared, move |context| {
+            self.start_lookup(shared, repository, move |context| {
                 job::answer_query(context.storage, query_number, &repository, &ids)
                     .map(|answer| LinkCompletion::Queried(repository, answer))
             });
@@ -437,7 +437,7 @@ impl Link {
             self.load_remote(shared);
         }
         let mode = shared.mode;
-        self.start_job(shared, move |context| {
+        self.start_lookup(shared, repository, move |context| {
             job::examine_offers(context, mode, repository, roots)
                 .map(|offer_results| LinkCompletion::Examined(offer_results, terms))
         });

@@ -3,12 +3,13 @@
 `workloads/field-season.toml` at full size, one run, with the seed, the host sizes and the command of [the first](where-the-time-goes.md), but `--push-seconds 360`.
 The code is **`b7e5dc1f`** with two edits: the median loss of [the incoming limit](incoming-limit.md), and no local history packs, whose second copy of 19 GB did not fit the relay's disk.
 
-**67% of the storm's 12,237 syncs meet the goal** of 1.5 work floors plus 100 ms, against 57%. In first windows it is 55%, against 46%. The goal is 99%, and **every class misses it**; huts reach 98%.
-Media takes 1.17 floors at the median and 5.9 at p99, against 1.21 and 9.1. In order of size, what remains is:
+**55% of the first windows' syncs meet the goal** of 1.5 work floors plus 100 ms, against 46%. The goal is 99%, and **every class misses it**; huts and cellular links reach 97%.
+Over all 12,237 syncs the generator reported 67%, against 57%, but [both are too high](#the-floors-of-later-windows-were-too-high): the second run's is about 56%.
+Media takes 1.2 floors at the median, as before, and about 6 at p99, against 9. In order of size, what remains is:
 
-1. **Camps and ships,** which have 78% of the misses. Their devices wait for a core for 38% and 49% of the time, since 4 or 8 of them share the 2 cores of a host.
+1. **Camps and ships,** which have 76% of the misses. Their devices wait for a core for 38% and 49% of the time, since 4 or 8 of them share the 2 cores of a host.
 2. **A ship's documents behind its media.** All of the worst 1% had pushed their operations long before, and then waited for a neighbour.
-3. **Offices,** whose floor of 105 ms leaves 150 ms for a third round trip, the disk and computing.
+3. **Offices,** whose floor of 84 ms leaves 140 ms for a third round trip, the disk and computing.
 4. **A lost probe** on Wi-Fi costs 1.25 s.
 
 The disk was first before. It is now 12% of an office's time and 3% of a camp's.
@@ -26,6 +27,28 @@ It cost 305 core-hours: 9 minutes to start the hosts and set them up, 14 measure
 **The timings are invalid by the generator's rule,** as the first run's were: 210 hosts passed 80% utilization or 10% of stolen time in some 5 s. The median host was 18% busy.
 The relay's host lost 4 to 5 of its 8 cores to other tenants from 232 to 275 s, and from 545 to 576 s. The two runs had different machines, whose speeds differ by up to a factor of 2.
 A profiler sampled the relay for 30 s, and one host for 120 s.
+
+## The floors of later windows were too high
+
+Offices seemed to upload 416 kB in a sync whose push took 127 ms, on a link that carries 155 kB in that time. A daemon keeps receiving after its sync. With the relay on another host,
+the generator did not record that the relay had those operations, and counted them as uploads of the next window. That raised the floors of the later half of the samples, **in both runs**.
+Work times, first windows, and runs on one machine are not affected.
+
+The generator now records what synced devices hold when a window closes. With 4 daemons on two hosts and 10 kB of own work per window, later uploads were 10 to 21 kB, and are 9 to 13.
+
+The estimate below limits each device's later uploads to those of its first window. The first run's records were not kept, so it has none.
+
+| Link class | First windows: floors p50 / p99 | Within the goal | All windows, estimated: floors p50 / p99 | Within the goal |
+|---|---|---|---|---|
+| `office` | 2.1 / 13 | 64% | 2.0 / 11 | 69% |
+| `office_archive` | 2.7 / 12 | 43% | 2.6 / 11 | 47% |
+| `airport_wifi` | 1.2 / 3.0 | 87% | 1.2 / 3.6 | 84% |
+| `cellular` | 1.0 / 2.2 | 97% | 1.1 / 2.6 | 93% |
+| `starlink_camp` | 4.3 / 12 | 4% | 4.0 / 12 | 10% |
+| `vsat_ship` | 1.6 / 3.9 | 45% | 1.7 / 4.4 | 38% |
+| `iridium_hut` | 1.0 / 1.7 | 97% | 1.0 / 1.7 | 97% |
+
+The floors then sum to 23,416 s, and the media medians rise by 0.02 to 0.05. **All floors and ratios in the rest of this entry are as reported,** so that they compare with the first run's.
 
 ## Time and limit
 

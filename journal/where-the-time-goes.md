@@ -4,6 +4,7 @@
 Later gains are measured against it, as in [the second run](where-the-time-goes-second-run.md). `docs/fleet-benchmark.md` has the commands.
 
 **57% of the storm's 12,217 syncs meet the goal** of 1.5 work floors plus 100 ms, which is meant for 99%. In first windows it is 46%.
+**Only that second figure is right:** the generator [raised the floors of later windows](where-the-time-goes-second-run.md#the-floors-of-later-windows-were-too-high), so the ratios below are too low. The times are right.
 Media takes 1.21 floors at the median and 9.1 at p99, against goals of 1.15 and 1.5. The relay is not the limit. In order of size:
 
 1. **Flushes on the device.** A disk with 20 ms flushes takes an office from 1.7 floors to 4.1, a camp from 3.0 to 7.7, and a large working directory from 2.2 to 17.

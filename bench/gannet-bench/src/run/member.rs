@@ -176,6 +176,11 @@ impl Member {
         .collect()
     }
 
+    /// Returns whether a sample is unfinished.
+    pub fn has_open_sample(&self) -> bool {
+        self.sample.is_some()
+    }
+
     /// Returns the unfinished sample at the end of the run.
     pub fn abandon_sample(&mut self) -> Option<Sample> {
         Some(self.sample.take()?.record)

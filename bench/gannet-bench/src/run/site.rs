@@ -71,6 +71,8 @@ pub struct Site {
     is_frozen: bool,
     /// The floor of the last window that opened, for each repository.
     counted: Vec<CountedOperations>,
+    /// What its synced devices held when the last window closed, for each repository.
+    synced_holdings: Vec<Holdings>,
     samples: Vec<Sample>,
     last_poll_s: f64,
 }
@@ -94,6 +96,7 @@ impl Site {
             is_busy: true,
             is_frozen: false,
             counted: Vec::new(),
+            synced_holdings: Vec::new(),
             samples: Vec::new(),
             last_poll_s: 0.0,
         }
@@ -293,6 +296,9 @@ impl Site {
             .iter()
             .map(|holdings| CountedOperations::new(holdings, has_lan))
             .collect();
+        for (counted, holdings) in self.counted.iter_mut().zip(&self.synced_holdings) {
+            counted.exclude_holdings(holdings);
+        }
         for member in &mut self.members {
             member.stop_sync();
             member.prepare_sample(
@@ -327,9 +333,32 @@ impl Site {
         self.is_open = false;
         self.update_link(run);
         self.end_periods(run)?;
+        if run.relay.is_remote() {
+            self.record_synced_holdings(run)?;
+        }
         self.members
             .iter_mut()
             .try_for_each(|member| member.commit_offline_operations(run))
+    }
+
+    /// A daemon keeps receiving after its sync. Nothing else tells that a relay on another host has those operations.
+    fn record_synced_holdings(&mut self, run: &Run) -> Result<()> {
+        let repository_count = run.plan.sites[self.index].memberships.len();
+        (self.synced_holdings).resize(repository_count, Holdings::default());
+        for member in self
+            .members
+            .iter_mut()
+            .filter(|member| !member.has_open_sample())
+        {
+            for (synced, own) in self
+                .synced_holdings
+                .iter_mut()
+                .zip(member.observe_holdings(run)?)
+            {
+                synced.insert_holdings(own);
+            }
+        }
+        Ok(())
     }
 
     /// Tells a device to sync until the end of the window, if one is open. A daemon is only listened to.

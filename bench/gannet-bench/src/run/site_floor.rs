@@ -22,6 +22,11 @@ impl CountedOperations {
         }
     }
 
+    /// Counts none of `holdings` as an upload or an arrival.
+    pub fn exclude_holdings(&mut self, holdings: &Holdings) {
+        self.known.insert_holdings(holdings);
+    }
+
     /// Returns the uploads and the downloads that a device which holds `own` adds to the floor.
     pub fn add_device(&mut self, own: &Holdings) -> (OperationSet, OperationSet) {
         let uploads = own.subtract(&self.known);
@@ -63,6 +68,14 @@ mod tests {
             counts[2] += arrivals.count_live_operations();
         }
         counts
+    }
+
+    #[test]
+    fn operations_of_an_earlier_window_are_no_upload() {
+        let mut counted = CountedOperations::new(&Holdings::from_live_indexes(&[0]), false);
+        counted.exclude_holdings(&Holdings::from_live_indexes(&[0, 1, 2]));
+        let (uploads, _) = counted.add_device(&Holdings::from_live_indexes(&[0, 1, 2, 3]));
+        assert_eq!(uploads.count_live_operations(), 1);
     }
 
     #[test]

@@ -6,6 +6,7 @@
 
 mod accounting;
 mod admission;
+mod branch;
 mod changes;
 mod client;
 mod control;

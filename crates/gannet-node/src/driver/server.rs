@@ -24,6 +24,7 @@ use super::{
     BlockLane, Capabilities, CloseReason, ConnectionError, ConnectionOptions, Hello, Measurement,
     Node, Peer, Wire, WireEndpoints,
     admission::{Admission, ConnectionLimits, ConnectionPermit, RetrySchedule},
+    branch::isolate_wakeups,
     pull_admission::PullAdmission,
     push_priority::PushCounts,
     refuse_connection,
@@ -208,7 +209,7 @@ impl<A: Authorizer> Server<A> {
         let input = UnauthorizedInput::new(self.unauthorized_bytes.clone());
         *endpoints.status.unauthorized_input.lock() = Some(input);
         let (reason_sender, reason_receiver) = oneshot::channel();
-        let session = async {
+        let session = pin!(async {
             let result = self.run_responder(key, address.ip(), endpoints, stop).await;
             let reason = match &result {
                 Ok(reason) => Some(reason.clone()),
@@ -216,9 +217,9 @@ impl<A: Authorizer> Server<A> {
             };
             send_close_reason(reason_sender, reason);
             result.map(drop)
-        };
+        });
         // On a replacement the wire ends first, so that the session stores what it has received.
-        let closer = async {
+        let closer = pin!(async {
             let reason = tokio::select! {
                 reason = reason_receiver => reason.ok(),
                 () = permit.wait_until_replaced() => Some(OVERLOADED),
@@ -226,9 +227,12 @@ impl<A: Authorizer> Server<A> {
                 () = settings_change => None,
             };
             send_close_reason(close, reason);
-        };
-        let (wire_result, session_result, ()) =
-            tokio::join!(wire.run(async { Ok(connection) }), session, closer);
+        });
+        let (wire_result, session_result, ()) = tokio::join!(
+            wire.run(async { Ok(connection) }),
+            isolate_wakeups(session),
+            isolate_wakeups(closer)
+        );
         match merge_results(wire_result, session_result) {
             Ok(()) | Err(ConnectionError::Closed) => {}
             Err(error) => {

@@ -26,6 +26,7 @@ use super::{
     CloseReason, ConnectionError, ConnectionOptions, ControlMessage, Counter, FrameDecoder,
     FrameEncoder, Hello, Lane, LaneReceiver, LaneSender, Node, PartyKind, SendLimits,
     accounting::TimeReporter,
+    branch::isolate_wakeups,
     create_lane_queue,
     egress::{Egress, EgressAccount, IngressAccount, MIN_BULK_BYTES},
     options::RelayPath,
@@ -262,11 +263,19 @@ impl Wire {
                 egress.as_ref().map(EgressAccount::open_ingress),
                 status
             ));
+            let writing = pin!(self.outbound.write_messages(
+                &mut writer,
+                upload_throttle,
+                egress,
+                &counters,
+                status
+            ));
+            let silence = pin!(detect_silence(&counters, status, is_relay));
             let error = tokio::select! {
                 biased;
-                error = &mut reading => Err(error),
+                error = isolate_wakeups(reading.as_mut()) => Err(error),
                 // Polled before `close`, so that queued messages leave if the socket takes them.
-                error = self.outbound.write_messages(&mut writer, upload_throttle, egress, &counters, status) => {
+                error = isolate_wakeups(writing) => {
                     // The remote's reason for closing may still be unread.
                     match timeout(CLOSE_TIMEOUT, reading).await {
                         Ok(error @ ConnectionError::Refused(_)) => Err(error),
@@ -274,7 +283,7 @@ impl Wire {
                     }
                 }
                 reason = &mut self.close => Ok(reason.ok()),
-                error = detect_silence(&counters, status, is_relay) => Err(error),
+                error = isolate_wakeups(silence) => Err(error),
             };
             match error {
                 Ok(reason) => (Ok(()), reason),

@@ -1,0 +1,42 @@
+//! Keeps a wake-up of a task from polling the branches that it does not concern.
+//!
+//! An idle connection's state is in no processor cache, so each needless poll costs several cache misses.
+
+use std::{
+    future::poll_fn,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, Wake, Waker},
+};
+
+use parking_lot::Mutex;
+
+/// The task's waker while the branch waits, and `None` once the branch was woken.
+#[derive(Default)]
+struct BranchWaker(Mutex<Option<Waker>>);
+
+/// Returns a future that polls `branch` only at first and after `branch` itself was woken. It must stay in one task.
+pub(super) fn isolate_wakeups<F: Future>(
+    mut branch: Pin<&mut F>,
+) -> impl Future<Output = F::Output> + Unpin {
+    let state = Arc::<BranchWaker>::default();
+    let waker = Waker::from(state.clone());
+    poll_fn(move |context| {
+        match &mut *state.0.lock() {
+            Some(_) => return Poll::Pending,
+            task_waker => *task_waker = Some(context.waker().clone()),
+        }
+        branch.as_mut().poll(&mut Context::from_waker(&waker))
+    })
+}
+
+impl Wake for BranchWaker {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        let task_waker = self.0.lock().take();
+        task_waker.into_iter().for_each(Waker::wake);
+    }
+}

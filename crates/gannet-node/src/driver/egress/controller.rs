@@ -110,8 +110,12 @@ impl RateController {
             }
             _ if is_lossy && rate >= MIN_CAPACITY.max(MIN_PEAK_FRACTION * self.peak_rate) => {
                 // Under a steady load, two false alarms would agree too.
-                self.previous_capacity = self.get_limit().map_or(0.0, |_| self.capacity);
-                self.capacity = rate.max(sample.delivery_rate);
+                let limit = self.get_limit();
+                self.previous_capacity = limit.map_or(0.0, |_| self.capacity);
+                // An overflowing link delivers less, so losses above the capacity do not lower it.
+                let is_above = limit.is_some_and(|limit| limit > self.capacity);
+                let min_capacity = if is_above { self.capacity } else { 0.0 };
+                self.capacity = rate.max(sample.delivery_rate).max(min_capacity);
                 Phase::Draining { sample_count: 0 }
             }
             Phase::Cruising { demand_count, .. } if sample.has_demand => Phase::Cruising {
@@ -200,6 +204,21 @@ mod tests {
         let [rate, loss_fraction] = simulate_link(controller, [250e6, 500e6, 0.0], 40);
         assert!(
             rate > 0.85 * 250e6 && loss_fraction < 0.02,
+            "{rate} {loss_fraction}"
+        );
+    }
+
+    #[test]
+    fn losses_above_the_capacity_confirm_it_although_they_lower_the_delivery_rate() {
+        let controller = &mut RateController::default();
+        simulate_link(controller, [250e6, 500e6, 0.0], 3);
+        while controller.get_limit() < Some(260e6) {
+            simulate_link(controller, [500e6, 500e6, 0.0], 1);
+        }
+        simulate_link(controller, [200e6, 500e6, 0.0], 1);
+        let [rate, loss_fraction] = simulate_link(controller, [250e6, 500e6, 0.0], 60);
+        assert!(
+            rate > 0.9 * 250e6 && loss_fraction == 0.0,
             "{rate} {loss_fraction}"
         );
     }

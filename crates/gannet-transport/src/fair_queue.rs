@@ -31,6 +31,8 @@ const TURN_NS: u64 = 500_000;
 const MAX_CHARGE_NS: u64 = 1_000_000;
 /// The time that a sync of a few hundred kB takes.
 const SMALL_SERVICE_NS: u64 = 5_000_000;
+/// The time of an urgent account counts towards its rank divided by this.
+const URGENT_SERVICE_DIVISOR: u64 = 16;
 /// A longer wait for a turn shows that the thread is overloaded: about 1,000 accounts then wait, and their acknowledgements with them.
 const MAX_WAIT: Duration = Duration::from_secs(2);
 /// With so many waiting accounts the thread is congested. With fewer, a long wait shows only that it was paused.
@@ -73,6 +75,7 @@ struct Balance {
     service: Service,
     /// What is left of the latest turn.
     remaining_ns: u64,
+    is_urgent: bool,
     /// What was charged since the last background turn without an estimate, if there was one.
     background_ns: Option<u64>,
     /// The tasks that wait for the next turn. The account is in `Queue::waiting` unless it is empty.
@@ -124,6 +127,7 @@ impl FairQueue {
             balance: Mutex::new(Balance {
                 service: Service::default(),
                 remaining_ns: TURN_NS,
+                is_urgent: false,
                 background_ns: None,
                 wakers: Vec::new(),
             }),
@@ -143,6 +147,13 @@ impl CpuAccount {
     pub fn remove_limit(&self) {
         if let Some(account) = &self.0 {
             account.balance.lock().remaining_ns = u64::MAX;
+        }
+    }
+
+    /// Sets whether the account's work goes before equal work of others.
+    pub fn set_urgent(&self, is_urgent: bool) {
+        if let Some(account) = &self.0 {
+            account.balance.lock().is_urgent = is_urgent;
         }
     }
 
@@ -214,7 +225,11 @@ impl CpuAccount {
             let elapsed_ns = start_time.elapsed().as_nanos() as u64;
             let (balance, charge_ns) =
                 (&mut *account.balance.lock(), elapsed_ns.min(MAX_CHARGE_NS));
-            balance.service.amount += charge_ns;
+            balance.service.amount += if balance.is_urgent {
+                charge_ns / URGENT_SERVICE_DIVISOR
+            } else {
+                charge_ns
+            };
             balance.remaining_ns = balance.remaining_ns.saturating_sub(charge_ns);
             (balance.background_ns.iter_mut()).for_each(|total_ns| *total_ns += charge_ns);
             account.queue_charged_ns.fetch_add(charge_ns, Relaxed);
@@ -403,6 +418,21 @@ mod tests {
         wait_for_polls(&background_count, 3).await;
         // The first two cost 10 ms, for which the thread must be busy for 80 ms. One poll is charged at most 1 ms.
         assert!(poll_count.load(Relaxed) > 60);
+    }
+
+    #[tokio::test]
+    async fn urgent_account_overtakes_others_that_started_with_it() {
+        let queue = FairQueue::start();
+        let (counts, mut tasks) = ([(); 2].map(|()| Arc::default()), JoinSet::new());
+        for byte in 0..=20 {
+            let account = queue.get_account(PeerKey([byte; 32]));
+            account.set_urgent(byte == 20);
+            let count = Arc::clone(&counts[usize::from(byte == 20)]);
+            tasks.spawn(account.run(create_busy_task(count)));
+        }
+        wait_for_polls(&counts[1], 16).await;
+        // In equal turns, each of the others would have had 16 polls too.
+        assert!(counts[0].load(Relaxed) < 20 * 8);
     }
 
     #[tokio::test]

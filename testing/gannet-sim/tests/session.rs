@@ -243,7 +243,7 @@ fn deferral_of_long_pulls_delays_neither_a_push_nor_a_short_pull() {
         }
         site.commit_changes(1, 100);
         let mut connections = [site.connect(1)];
-        connections[0].responder.set_long_pulls_deferred(true);
+        connections[0].responder.defer_pulls_above(Some(200_000));
         let has_finished = (0..3).any(|_| site.run_round_trip(&mut connections));
 
         let responder = &mut connections[0].responder;
@@ -259,7 +259,7 @@ fn deferral_of_long_pulls_delays_neither_a_push_nor_a_short_pull() {
             segment_count - expected_deferred_count
         );
 
-        responder.set_long_pulls_deferred(false);
+        responder.defer_pulls_above(None);
         site.run_syncs(&mut connections);
         assert_eq!(
             connections[0].responder.get_statistics().operations_sent,

@@ -40,3 +40,29 @@ impl Wake for BranchWaker {
         task_waker.into_iter().for_each(Waker::wake);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::Cell, pin::pin};
+
+    use tokio::{sync::oneshot, task::yield_now};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn branch_is_polled_for_its_own_wakeup_and_not_for_those_of_another() {
+        let ((sender, mut receiver), poll_count) = (oneshot::channel(), Cell::new(0));
+        let branch = pin!(poll_fn(|context| {
+            poll_count.set(poll_count.get() + 1);
+            Pin::new(&mut receiver).poll(context)
+        }));
+        let other = async {
+            for _ in 0..10 {
+                yield_now().await;
+            }
+            sender.send(7).unwrap();
+        };
+        let (actual, ()) = tokio::join!(isolate_wakeups(branch), other);
+        assert_eq!((actual, poll_count.get()), (Ok(7), 2));
+    }
+}

@@ -15,7 +15,7 @@ use gannet_sync::{
 };
 use parking_lot::Mutex;
 use tokio::{
-    sync::{oneshot, watch},
+    sync::{Semaphore, oneshot, watch},
     task::JoinSet,
     time::{Instant, sleep_until, timeout, timeout_at},
 };
@@ -38,6 +38,8 @@ use gannet_transport::{Connection, CpuAccount, Listener, TimeCause, Timeline};
 
 /// The most refusals that are being delivered. Further connections are closed without a reason.
 const MAX_PENDING_REFUSALS: usize = 1024;
+/// The most connections that an overloaded thread serves only for their push. It refuses further ones at once.
+const MAX_PUSH_ONLY_CONNECTIONS: usize = 1024;
 /// What the initiator of a replaced connection is told.
 pub(super) const OVERLOADED: CloseReason = CloseReason::Overloaded {
     retry_delay: Duration::from_secs(1),
@@ -139,6 +141,7 @@ impl<A: Authorizer> Server<A> {
         let (stop_sender, stop_receiver) = watch::channel(false);
         let (mut connections, mut refusals) = (JoinSet::new(), JoinSet::new());
         let mut shutdown = pin!(shutdown);
+        let push_only_permits = Arc::new(Semaphore::new(MAX_PUSH_ONLY_CONNECTIONS));
         loop {
             tokio::select! {
                 biased;
@@ -150,11 +153,15 @@ impl<A: Authorizer> Server<A> {
                         continue;
                     }
                     let (key, confirmation) = (connection.get_peer_key(), connection.get_confirmation());
-                    if !listener.is_overloaded()
+                    let pull_admission = match listener.is_overloaded() {
+                        true => (push_only_permits.clone().try_acquire_owned().ok()).map(|_permit| PullAdmission::PushOnly { _permit }),
+                        false => Some(PullAdmission::Unrequested),
+                    };
+                    if let Some(pull_admission) = pull_admission
                         && let Some(permit) = self.admission.admit_connection(key, connection.has_own_socket(), confirmation)
                     {
                         let timeline = self.node.accounting.create_inbound_timeline();
-                        let task = self.clone().serve_connection(connection, permit, timeline.clone(), stop_receiver.clone());
+                        let task = self.clone().serve_connection(connection, permit, pull_admission, timeline.clone(), stop_receiver.clone());
                         connections.spawn(listener.get_cpu_account(key).run_measured(timeline, task));
                     } else {
                         let reason = self.record_refusal();
@@ -195,6 +202,7 @@ impl<A: Authorizer> Server<A> {
         self: Arc<Self>,
         connection: Connection,
         mut permit: ConnectionPermit,
+        pull_admission: PullAdmission,
         timeline: Timeline,
         stop: watch::Receiver<bool>,
     ) {
@@ -210,7 +218,9 @@ impl<A: Authorizer> Server<A> {
         *endpoints.status.unauthorized_input.lock() = Some(input);
         let (reason_sender, reason_receiver) = oneshot::channel();
         let session = pin!(async {
-            let result = self.run_responder(key, address.ip(), endpoints, stop).await;
+            let result = self
+                .run_responder(key, address.ip(), endpoints, pull_admission, stop)
+                .await;
             let reason = match &result {
                 Ok(reason) => Some(reason.clone()),
                 Err(error) => error.get_close_reason(),
@@ -248,6 +258,7 @@ impl<A: Authorizer> Server<A> {
         key: PeerKey,
         address: IpAddr,
         endpoints: WireEndpoints,
+        mut pull_admission: PullAdmission,
         mut stop: watch::Receiver<bool>,
     ) -> Result<CloseReason, ConnectionError> {
         let node = &self.node;
@@ -317,6 +328,7 @@ impl<A: Authorizer> Server<A> {
         if is_mirror {
             runner.mark_mirror();
             CpuAccount::get_current().remove_limit();
+            pull_admission = PullAdmission::Unrequested;
         }
         let authorizer = self.authorizer.clone();
         runner.set_stream_filter(move |id| !authorizer.is_operations_only(&key, id));
@@ -333,7 +345,6 @@ impl<A: Authorizer> Server<A> {
         let can_share_uplink = node.kind == super::PartyKind::Relay
             && !is_mirror
             && !address.to_canonical().is_loopback();
-        let mut pull_admission = PullAdmission::default();
         loop {
             let start_time = *busy_since.get_or_insert_with(Instant::now);
             if node.accounting.has_connection_timelines() {

@@ -2,22 +2,19 @@
 
 use super::Responder;
 
-/// The most body bytes that the exchanges of one sync send without being admitted.
-const MAX_SHORT_PULL_BYTES: u64 = 200_000;
-
 /// Counts what the exchanges have begun to send since the session last had none.
 #[derive(Default)]
 pub(super) struct PullGate {
-    is_closed: bool,
+    limit_bytes: Option<u64>,
     admitted_bytes: u64,
 }
 
 impl PullGate {
     /// Returns whether an exchange may begin to send `byte_count` bytes. A long pull that has begun continues.
     pub fn can_admit(&self, byte_count: u64) -> bool {
-        !self.is_closed
-            || self.admitted_bytes > MAX_SHORT_PULL_BYTES
-            || self.admitted_bytes + byte_count <= MAX_SHORT_PULL_BYTES
+        self.limit_bytes.is_none_or(|limit_bytes| {
+            self.admitted_bytes > limit_bytes || self.admitted_bytes + byte_count <= limit_bytes
+        })
     }
 
     pub fn record_admission(&mut self, byte_count: u64) {
@@ -30,9 +27,9 @@ impl PullGate {
 }
 
 impl Responder {
-    /// Sets whether the next frames leave out the segments of a long pull that has not begun.
-    pub fn set_long_pulls_deferred(&mut self, is_deferred: bool) {
-        self.pull_gate.is_closed = is_deferred;
+    /// Has the next frames leave out each pull that has not begun, and with which the bodies of this sync exceed `limit_bytes`.
+    pub fn defer_pulls_above(&mut self, limit_bytes: Option<u64>) {
+        self.pull_gate.limit_bytes = limit_bytes;
     }
 
     /// Returns the body bytes of the pulls that the last frame left out.

@@ -111,8 +111,12 @@ impl Shared {
         let (mut tasks, copied_bytes, has_backlog) = self.plan_new_copies(due)?;
         let (known, unknown): (Vec<_>, Vec<_>) =
             (listed.into_iter()).partition(|copy| indexed.contains(&copy.number));
+        // Blocks are sealed by age, so the copies after the oldest needed one are not worth a scan of their rows.
+        let mut has_needed_copy = false;
         for copy in known {
-            if self.store.list_needed_blocks(copy.number, 1)?.is_empty() {
+            if has_needed_copy && !outdated.contains(&copy.number) {
+                continue;
+            } else if self.store.list_needed_blocks(copy.number, 1)?.is_empty() {
                 dropped.push(copy);
             } else if outdated.contains(&copy.number) {
                 self.restore_missing_blocks(&copy)?;
@@ -121,6 +125,8 @@ impl Shared {
                     replaced: Some(copy),
                     ..CopyTask::default()
                 });
+            } else {
+                has_needed_copy = true;
             }
         }
         let (mut added, mut entries, mut has_failed) = (Vec::new(), Vec::new(), false);

@@ -16,8 +16,8 @@ use crate::{
     verification::read_entries,
 };
 
-/// The packs of one repository that are read at once.
-const LOADING_THREAD_COUNT: usize = 64;
+/// The packs of one repository that are read at once. The index takes about 800 a second, and two requests take 0.2 s.
+const LOADING_THREAD_COUNT: usize = 160;
 /// The trailers whose entries are sorted together: about 2 million entries, in 200 MB of memory.
 const MAX_SORTED_TRAILER_BYTES: u64 = 70 << 20;
 

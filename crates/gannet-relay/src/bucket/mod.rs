@@ -3,7 +3,14 @@
 mod rebuild;
 mod settings;
 
-use std::{collections::HashMap, fs, io, path::Path, sync::Arc};
+use std::{
+    collections::HashMap,
+    fs, io,
+    path::Path,
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
 
 use gannet_archive::{Archive, ArchiveError};
 use gannet_core::{RepositoryId, StorageError};
@@ -21,6 +28,8 @@ const STATE_FILE_NAME: &str = "bucket.state";
 const LOCATION_FILE_NAME: &str = "bucket.txt";
 /// The attempts at each step of the start that needs the bucket.
 const START_ATTEMPT_COUNT: usize = 5;
+/// The longest time for which a start waits for a bucket that it does not need.
+const KNOWN_BUCKET_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The bucket of a running relay.
 pub struct Bucket {
@@ -60,27 +69,12 @@ impl Bucket {
         let secret = identity.derive_pack_key();
         let catalog = Arc::new(Catalog::new(storage.clone(), secret, &state_path)?);
         let location = format!("{storage}\n");
-        let is_optional = || location == known_location && !catalog.is_rebuilding();
-        let connect = || {
-            let properties = storage.probe()?;
-            catalog.connect().map(|()| properties)
-        };
-        match retry_transient(
-            if is_optional() {
-                1
-            } else {
-                START_ATTEMPT_COUNT
-            },
-            connect,
-        ) {
-            Ok(properties) if properties.keeps_versions => tracing::warn!(
-                "{url} keeps versions, so purged content and replaced objects stay in it and are billed. Suspend its versioning, or add a lifecycle rule that expires noncurrent versions"
-            ),
-            Ok(_) => {}
-            Err(error) if error.is_transient() && is_optional() => {
-                tracing::warn!(%error, "starting without the bucket; new data stays in the spool until it answers");
-            }
-            Err(error) => return Err(error.into()),
+        if location == known_location && !catalog.is_rebuilding() {
+            check_known_bucket(storage.clone(), catalog.clone())?;
+        } else {
+            retry_transient(START_ATTEMPT_COUNT, || {
+                probe_bucket(&storage).and_then(|()| catalog.connect())
+            })?;
         }
         if location != known_location {
             replace_file(&location_path, location.as_bytes(), 0o644)
@@ -138,6 +132,37 @@ impl Bucket {
                 false => Ok(store.append(repository, segments)?),
             })
     }
+}
+
+/// Fails if a bucket that has worked before is now refused. If it fails or hangs, the relay starts without it.
+fn check_known_bucket(storage: Arc<S3Storage>, catalog: Arc<Catalog>) -> Result<(), RelayError> {
+    let (sender, receiver) = mpsc::channel();
+    let checked = catalog.clone();
+    // The first request shows a wrong bucket, wrong credentials and a takeover.
+    let check = move || sender.send(checked.connect().and_then(|()| probe_bucket(&storage)));
+    (thread::Builder::new().name("probe".into()).spawn(check)).map_err(RelayError::Runtime)?;
+    let result = receiver
+        .recv_timeout(KNOWN_BUCKET_TIMEOUT)
+        .unwrap_or_else(|_| {
+            let message = format!("{catalog} did not answer within {KNOWN_BUCKET_TIMEOUT:?}");
+            Err(PackError::Unavailable(message))
+        });
+    match result {
+        Err(error) if error.is_transient() => {
+            tracing::warn!(%error, "starting without the bucket; new data stays in the spool until it answers");
+            Ok(())
+        }
+        result => Ok(result?),
+    }
+}
+
+fn probe_bucket(storage: &S3Storage) -> Result<(), PackError> {
+    if storage.probe()?.keeps_versions {
+        tracing::warn!(
+            "{storage} keeps versions, so purged content and replaced objects stay in it and are billed. Suspend its versioning, or add a lifecycle rule that expires noncurrent versions"
+        );
+    }
+    Ok(())
 }
 
 /// Calls `request` up to `attempt_count` times, while it fails with a transient error.

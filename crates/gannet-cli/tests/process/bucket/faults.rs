@@ -98,6 +98,24 @@ fn different_wrong_bytes_in_each_read_are_no_loss_for_a_download_or_a_purge() {
 }
 
 #[test]
+fn relay_restarts_and_serves_while_every_request_hangs() {
+    let Some(fixture) = Fixture::start() else {
+        return;
+    };
+    let mut relay = fixture.start_relay("relay", &[]);
+    let [alice, bob] = fixture.environment.create_team(&relay, ["alice", "bob"]);
+    flush_spool(&relay);
+    fixture.bucket.proxy.set_fault(Some(Fault::Timeout));
+    relay.variables.push(("AWS_TIMEOUT", "1h".into()));
+    relay.restart();
+    (relay.get_process()).wait_for_log("did not answer within 5s");
+    save_files(&alice, 1);
+    sync_all(&[&alice, &bob]);
+    assert_converged(&[&alice, &bob]);
+    relay.stop().assert_status(0);
+}
+
+#[test]
 fn flush_during_an_outage_is_incomplete_and_a_lost_bucket_can_be_replaced() {
     let Some(fixture) = Fixture::start() else {
         return;

@@ -28,6 +28,7 @@ struct Mutation {
     checker: (&'static str, &'static str),
 }
 
+const SOURCE_DIRECTORIES: [&str; 3] = ["crates", "testing", "bench"];
 const SIMULATION: (&str, &str) = (
     "run -q -p gannet-sim --bin gannet-sim -- --count 20000",
     "violation at seed",
@@ -257,7 +258,7 @@ const MUTATIONS: &[Mutation] = &[
     ),
     simulate_directories(
         "directories: leave shared flushes in a Mac's drive cache",
-        "gannet-platform/src/flush.rs",
+        "gannet-platform/src/flush/mod.rs",
         [
             "Some(_) if self.directory.get_semantics().defers_cache_flush",
             "Some(_) if false",
@@ -268,15 +269,15 @@ const MUTATIONS: &[Mutation] = &[
         "directories: rename a staged file without flushing it",
         STAGER,
         [
-            "(slot, flush.sync_file(&*file))",
-            "(slot, file.read_stat().map(drop))",
+            "FlushTarget::Slot(slot, file) => {",
+            "FlushTarget::Slot(..) if true => Ok(()), FlushTarget::Slot(slot, file) => {",
         ],
         VIOLATION,
     ),
     simulate_directories(
         "directories: rename before the journal is durable",
         STAGER,
-        ["workdir.state.sync_with(&flush)?;", ""],
+        ["Ok(workdir.state.sync_with(&flush)?)", "Ok(())"],
         VIOLATION,
     ),
     simulate_directories(
@@ -640,16 +641,14 @@ fn main() -> std::io::Result<ExitCode> {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
     let copy = root.join("target/mutations");
     fs::create_dir_all(&copy)?;
+    // An earlier run may have left a file that has moved since.
+    for name in SOURCE_DIRECTORIES {
+        let _ = fs::remove_dir_all(copy.join(name));
+    }
     let status = Command::new("cp")
         .current_dir(&root)
-        .args([
-            "-R",
-            "Cargo.toml",
-            "Cargo.lock",
-            "crates",
-            "testing",
-            "bench",
-        ])
+        .args(["-R", "Cargo.toml", "Cargo.lock"])
+        .args(SOURCE_DIRECTORIES)
         .arg(&copy)
         .status()?;
     assert!(status.success(), "copying the workspace failed");

@@ -20,18 +20,28 @@ use crate::{
     content::{DELTA_EXTENSION, MARKER, generate_content, identify_content},
     device::Device,
     load::{choose_size, reserve_version},
+    photograph::PHOTOGRAPH_EXTENSION,
     record::{Content, Event, Payload, Request, Version},
     table::{add_row, is_table, read_rows},
 };
 
 /// The client's copy of one file.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct LocalFile {
     bytes: Vec<u8>,
-    /// The versions that its edits have replaced.
+    /// The earlier versions that an upload of it may supersede.
     ancestors: Vec<Version>,
     /// Whether it is an edit that the gateway has not acknowledged.
     is_edited: bool,
+}
+
+impl LocalFile {
+    fn replace_bytes(&mut self, bytes: Vec<u8>, is_edited: bool) {
+        if let Content::Valid(version) = identify_content(&self.bytes) {
+            self.ancestors.push(version);
+        }
+        (self.bytes, self.is_edited) = (bytes, is_edited);
+    }
 }
 
 /// A paired client of the gateway of one device.
@@ -40,8 +50,8 @@ pub struct Client {
     address: String,
     authorization: String,
     files: BTreeMap<String, LocalFile>,
-    /// The paths of deltas whose last download was unanswered. Any new version of one has the
-    /// bytes of an edit of that download, so the client does not write one until it has the file.
+    /// The paths of which a new version could pass for an edit of an unanswered download.
+    /// The client writes none until it has the file.
     uncertain_paths: BTreeSet<String>,
     directory: TempDir,
     row_count: usize,
@@ -76,12 +86,11 @@ impl Client {
             }
             0..25 => self.download_file(host, path, Cut::Never).map(drop),
             // The gateway may have sent the whole file, although the client keeps its earlier copy.
-            25..30 if !path.ends_with(DELTA_EXTENSION) => {
+            25..30 if !has_similar_versions(path) && self.files.contains_key(path) => {
                 let length = self.rng.random_range(0..4000);
-                let file = self.files.remove(path);
+                let file = self.files[path].clone();
                 self.download_file(host, path, Cut::InResponse(length))?;
-                self.files.remove(path);
-                self.files.extend(file.map(|file| (path.clone(), file)));
+                self.files.insert(path.clone(), file);
                 Ok(())
             }
             30..35 => self.download_file(host, purged_path, Cut::Never).map(drop),
@@ -113,16 +122,16 @@ impl Client {
             .as_ref()
             .map(|bytes| self.identify_payload(path, bytes));
         let payload = payload.transpose()?;
-        if response.is_none() && path.ends_with(DELTA_EXTENSION) {
+        if response.is_none() && (has_similar_versions(path) || !self.files.contains_key(path)) {
             self.uncertain_paths.insert(path.to_owned());
         }
         self.record_response(host, path, Request::Download(payload), response)?;
         let Some(bytes) = bytes else { return Ok(false) };
-        let file = LocalFile {
-            bytes,
-            ..LocalFile::default()
-        };
-        self.files.insert(path.to_owned(), file);
+        let file = self.files.entry(path.to_owned()).or_default();
+        file.replace_bytes(bytes, false);
+        if !has_similar_versions(path) {
+            file.ancestors.clear();
+        }
         self.uncertain_paths.remove(path);
         Ok(true)
     }
@@ -151,10 +160,7 @@ impl Client {
             ))
         };
         let file = self.files.entry(path.to_owned()).or_default();
-        if let Content::Valid(version) = identify_content(&file.bytes) {
-            file.ancestors.push(version);
-        }
-        (file.bytes, file.is_edited) = (bytes, true);
+        file.replace_bytes(bytes, true);
         Ok(())
     }
 
@@ -265,4 +271,9 @@ impl Client {
             error,
         })
     }
+}
+
+/// Returns whether unrelated versions of `path` share bytes, so that they mislead a gateway about an upload's base.
+fn has_similar_versions(path: &str) -> bool {
+    path.ends_with(DELTA_EXTENSION) || path.ends_with(PHOTOGRAPH_EXTENSION)
 }

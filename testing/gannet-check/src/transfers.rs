@@ -17,17 +17,20 @@ use crate::{
 /// More than a device examines without storing a cursor of its change feed.
 const ARCHIVE_FILE_COUNT: usize = 80;
 const ARCHIVE_FILE_BYTES: usize = 5000;
+/// New photographs of this size are stored once on the devices that receive them.
+const ARCHIVE_PHOTOGRAPH_BYTES: usize = 1_200_000;
+const ARCHIVE_PHOTOGRAPH_COUNT: usize = 3;
 
-/// Writes and commits many small files on the last device.
+/// Writes and commits many small files and a few large photographs on the last device.
 pub fn write_archive(fleet: &Fleet) -> Result<()> {
     let author = &fleet.devices[fleet.devices.len() - 1];
     for index in 0..ARCHIVE_FILE_COUNT {
-        write_large_file(
-            fleet,
-            author,
-            &format!("{ARCHIVE_DIRECTORY}/{MARKER}-{index}.bin"),
-            ARCHIVE_FILE_BYTES,
-        )?;
+        let (extension, size) = match index < ARCHIVE_PHOTOGRAPH_COUNT {
+            true => (PHOTOGRAPH_EXTENSION, ARCHIVE_PHOTOGRAPH_BYTES),
+            false => ("bin", ARCHIVE_FILE_BYTES),
+        };
+        let path = format!("{ARCHIVE_DIRECTORY}/{MARKER}-{index}.{extension}");
+        write_large_file(fleet, author, &path, size)?;
     }
     author.run_setup(&["commit"]).map(drop)
 }

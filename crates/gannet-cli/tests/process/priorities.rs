@@ -128,3 +128,32 @@ fn files_that_wait_for_content_cost_an_unchanged_sync_no_traffic() {
     bob.run(&["sync"]).assert_status(3);
     assert_eq!(list_paths(&bob), ["photos/7.jpg"]);
 }
+
+#[test]
+fn queue_marks_the_files_that_the_budget_or_its_reserve_excludes() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice] = environment.create_team(&relay, ["alice"]);
+    alice.run_ok(&["remote", "set", relay.get_address(), "--daily-budget=2MB"]);
+    let sizes = [("a.pdf", 900_000), ("b.jpg", 300_000), ("c.jpg", 550_000)];
+    for (path, size) in sizes {
+        alice.write_file(path, generate_bytes(size as u64, size));
+    }
+    alice.commit();
+    assert_eq!(
+        list_queue(&alice, "exceeds_budget"),
+        json!([false, false, true])
+    );
+    alice
+        .run_ok(&["priority"])
+        .assert_stdout_contains("does not fit today's budget");
+    alice.run_ok(&["priority", "c.jpg", "first"]);
+    assert_eq!(
+        list_queue(&alice, "path"),
+        json!(["a.pdf", "c.jpg", "b.jpg"])
+    );
+    assert_eq!(
+        list_queue(&alice, "exceeds_budget"),
+        json!([false, false, true])
+    );
+}

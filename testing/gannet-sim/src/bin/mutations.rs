@@ -486,6 +486,21 @@ const MUTATIONS: &[Mutation] = &[
         ["storage.contains_cursor(&cursor)?", "true"],
         FALSELY_HELD,
     ),
+    simulate_custody(
+        "custody: report work as sent during a change of classes",
+        "gannet-sync/src/blocks/offers/mod.rs",
+        ["&& !self.is_reclassifying\n", ""],
+        "reports its work as transferred",
+    ),
+    simulate_custody(
+        "custody: take a preview for its file",
+        "gannet-sync/src/blocks/link/receiving.rs",
+        [
+            "if offer_result == OfferResult::Previewed {",
+            "if offer_result == OfferResult::Previewed { shared.scheduler.writer.add_update(TransferUpdate::Acknowledge { remote: self.peer, repository, roots: roots.clone(), is_held: true });",
+        ],
+        FALSELY_HELD,
+    ),
     Mutation {
         name: "skip a block hash",
         path: "gannet-core/src/block.rs",

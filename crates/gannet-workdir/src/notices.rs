@@ -65,6 +65,13 @@ pub enum Notice {
         /// One of them.
         first_path: String,
     },
+    /// An upload or a deletion by a client of the gateway did not have its usual result.
+    Gateway {
+        /// The client's name.
+        client: String,
+        /// What happened, as a sentence.
+        text: String,
+    },
     /// Tracked files that an ignore rule matches were removed here. They stay in the repository.
     IgnoredFilesKept {
         /// The number of files.
@@ -110,6 +117,7 @@ fn write_records(
 impl fmt::Display for Notice {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Gateway { client, text } => write!(formatter, "{client}: {text}"),
             Self::FilesDeleted {
                 file_count,
                 first_path,

@@ -20,6 +20,8 @@ pub(super) const SELECTION_EXTENSION: &str = "selection";
 const MAX_SELECTION_RULES: usize = 10_000;
 /// The longest pattern.
 const MAX_PATTERN_BYTES: usize = 8192;
+/// The most demands that each consumer of the change feed examines in every pass. A further one costs it a full pass.
+const MAX_EXAMINED_DEMAND_COUNT: usize = 64;
 
 /// An ordered list of gitignore patterns, of which the last one that matches a file decides.
 #[derive(Clone, Debug)]
@@ -47,6 +49,9 @@ struct StoredSelection {
     /// The files that the user has asked for and that have not been checked out since.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     demanded_paths: BTreeSet<String>,
+    /// The number of demands that an `unpin` has ended, which may change no rule.
+    #[serde(default)]
+    ended_demand_count: usize,
 }
 
 impl Selection {
@@ -143,6 +148,20 @@ impl Selection {
         let encoding =
             serde_json::to_vec(&self.stored).expect("strings and flags always serialize");
         blake3::hash(&encoding).into()
+    }
+
+    /// Returns a digest whose change has a consumer of the change feed examine everything, and the paths that it
+    /// examines in each pass. So opening one more file costs nothing for the others.
+    pub(super) fn compute_feed_inputs(&self) -> ([u8; 32], Vec<TreePath>) {
+        if self.stored.demanded_paths.len() > MAX_EXAMINED_DEMAND_COUNT {
+            return (self.compute_digest(), Vec::new());
+        }
+        let mut remainder = self.clone();
+        let paths = std::mem::take(&mut remainder.stored.demanded_paths).into_iter();
+        (
+            remainder.compute_digest(),
+            paths.flat_map(TreePath::new).collect(),
+        )
     }
 
     fn compile(stored: StoredSelection) -> Result<Self> {
@@ -366,8 +385,10 @@ impl FileManager<'_> {
             .try_update_json(SELECTION_EXTENSION, |stored: &mut StoredSelection| {
                 stored.is_pinned_only |= is_pinned && stored.rules.is_empty();
                 let matcher = compile_patterns(patterns.iter().map(String::as_str))?;
-                (stored.demanded_paths)
-                    .retain(|path| is_pinned || find_last_rule(&matcher, path).is_none());
+                let is_unpinned =
+                    |path: &String| !is_pinned && find_last_rule(&matcher, path).is_some();
+                stored.ended_demand_count +=
+                    stored.demanded_paths.extract_if(.., is_unpinned).count();
                 stored
                     .rules
                     .retain(|rule| !patterns.contains(&rule.pattern));

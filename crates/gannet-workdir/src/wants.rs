@@ -148,9 +148,10 @@ impl FileManager<'_> {
         let workdir = (!selection.is_everything() || selection.is_compact())
             .then(|| Workdir::open_configured(self.repository).ok().flatten())
             .flatten();
+        let (selection_digest, demanded_paths) = selection.compute_feed_inputs();
         let inputs = (
             snapshot.revision,
-            selection.compute_digest(),
+            selection_digest,
             priorities.get_rules(),
             workdir.is_some(),
         );
@@ -176,7 +177,7 @@ impl FileManager<'_> {
             create_requests([self.list_open_requests()?, self.list_merge_inputs()?].concat());
         let tree = self.repository.get_tree()?;
         let (mut changes, feed) = tree.read_feed(stored.as_ref().map(|stored| &stored.feed))?;
-        changes.add_paths(recorded_paths.into_iter().flatten());
+        changes.add_paths(recorded_paths.into_iter().flatten().chain(demanded_paths));
         if changes.is_partial() && !selection.is_everything() {
             // One part of a set can select the others, and a conflict copy is selected with its file.
             changes.add_paths(list_set_parts(&tree, &tree.list_paths_in(&changes)?)?);

@@ -41,6 +41,7 @@ pub fn format_notice(notice: &Notice, root: &Path) -> String {
         Notice::DeletedUpdatesKept { .. } => {
             format!("{notice}; to drop such a change, delete its file again after the next sync")
         }
+        Notice::Gateway { .. } => notice.to_string(),
         Notice::IgnoredFilesKept { .. } => format!("{notice}; `gannet restore PATH` undoes that"),
     }
 }

@@ -7,7 +7,7 @@ import unittest
 
 import driver
 
-from camp import CampTest, add_nests, create_geopackage, edit_database, list_names, read_nests
+from camp import CampTest, add_nests, create_geopackage, edit_database, list_names, read_nests, wait_until
 
 BASE = create_geopackage([f"old{index}" for index in range(10)])
 
@@ -130,6 +130,7 @@ class EditorTest(CampTest):
         expected = {"plan.bin": b"\0b", "plan.from-a.bin": b"\0a2", "new.bin": b"\0office", "new.from-a.bin": b"\0a3"}
         self.assertEqual({path: self.read_office_file(path) for path in a.list_directory()}, expected)
         self.assertIn("plan.from-a.bin", self.list_notices()[0])
+        wait_until(lambda: b"plan.from-a.bin" in self.laptop.run("status", expected=None).stdout, "`status` has the notice")
 
     def test_table_whose_last_rows_were_replaced_is_in_doubt(self):
         head = b"site,count,observer\nnorth,1,ann\nsouth,2,bob\n"

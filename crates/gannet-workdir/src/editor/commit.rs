@@ -33,8 +33,9 @@ impl Editor {
         if bases.0.first().is_some_and(ClientBase::is_pending) {
             let pending = bases.0.remove(0);
             let versions = self.list_own_versions(&pending.target, i64::MIN)?;
-            if let Some(entry) = versions.first()
-                && *entry.content.get_digest() == pending.digest
+            // An anchor may have followed it.
+            if let Some(entry) =
+                (versions.iter()).find(|entry| *entry.content.get_digest() == pending.digest)
             {
                 bases.add_base(ClientBase::from_entry(entry, true));
             }

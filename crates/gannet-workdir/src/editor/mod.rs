@@ -34,7 +34,9 @@ pub use self::{
     save::{DigestPrefix, SaveOutcome, Upload, check_name},
     state::EditorNotice,
 };
-use crate::{FileManager, ManageFiles, WorkdirError, filesystem::is_absent, merge::KeyCache};
+use crate::{
+    FileManager, ManageFiles, Notice, Workdir, WorkdirError, filesystem::is_absent, merge::KeyCache,
+};
 
 /// The directory with the state of each editor of a repository.
 pub(super) const EDITORS_EXTENSION: &str = "editors";
@@ -175,10 +177,24 @@ impl Editor {
         Ok(self.state.write_properties(&[], &[(path.clone(), bytes)])?)
     }
 
+    /// Stores a notice. The working directory gets it too, since most clients show only that a request succeeded.
     fn add_notice(&self, path: &TreePath, text: &str) {
-        if let Err(error) = self.state.add_notice(path, text) {
-            tracing::warn!(%error, text, "cannot store a notice of the gateway");
+        let warn = |error| tracing::warn!(%error, "cannot store a notice of the gateway");
+        if !(self.state.add_notice(path, text).map_err(warn)).unwrap_or(true) {
+            return;
         }
+        let (repository, client, text) =
+            (self.repository.clone(), self.name.clone(), text.to_owned());
+        let add_to_workdir = move || {
+            let Some(workdir) = Workdir::open_configured(&repository)? else {
+                return Ok(());
+            };
+            let (_locked, notice) = (workdir.lock()?, Notice::Gateway { client, text });
+            workdir.remove_notices(|other, _| *other == notice)?;
+            workdir.add_notice(notice)
+        };
+        // A long checkout must not delay the response.
+        std::thread::spawn(move || add_to_workdir().map_err(warn));
     }
 
     fn manage_files(&self) -> FileManager<'_> {

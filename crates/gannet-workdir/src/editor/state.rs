@@ -157,18 +157,25 @@ impl EditorState {
         })
     }
 
-    /// Adds a notice, in place of an equal earlier one.
-    pub fn add_notice(&self, path: &TreePath, text: &str) -> Result<()> {
+    /// Adds a notice in place of an equal earlier one. Returns false if that is from the last minute.
+    pub fn add_notice(&self, path: &TreePath, text: &str) -> Result<bool> {
         self.0.write(|connection| {
+            let (now_s, query) = (
+                get_unix_time_s(),
+                "SELECT 1 FROM notices WHERE text = ?1 AND time > ?2 - 60",
+            );
+            if connection.prepare_cached(query)?.exists((text, now_s))? {
+                return Ok(false);
+            }
             connection.execute(
                 "DELETE FROM notices WHERE text = ?1 OR id <= (SELECT max(id) FROM notices) - ?2",
                 (text, MAX_NOTICE_COUNT),
             )?;
             connection.execute(
                 "INSERT INTO notices (time, path, text) VALUES (?1, ?2, ?3)",
-                (get_unix_time_s(), path.as_str(), text),
+                (now_s, path.as_str(), text),
             )?;
-            Ok(())
+            Ok(true)
         })
     }
 

@@ -39,7 +39,8 @@ struct Observer<'a> {
 pub(super) fn create_plan(workdir: &Workdir, tree: &Tree, mode: FeedMode) -> Result<Plan> {
     let (repository, state) = (&workdir.repository, &workdir.state);
     let selection = repository.manage_files().get_selection()?;
-    let (selection_digest, stored) = (selection.compute_digest(), state.get_checkout_cursor()?);
+    let (selection_digest, demanded_paths) = selection.compute_feed_inputs();
+    let stored = state.get_checkout_cursor()?;
     let lost_bases = workdir.classify_lost_bases(tree.get_position())?.paths;
     let has_lost_bases = !lost_bases.is_empty();
     let since = (stored.as_ref()).filter(|stored| {
@@ -53,6 +54,7 @@ pub(super) fn create_plan(workdir: &Workdir, tree: &Tree, mode: FeedMode) -> Res
         .get_block_store()?
         .get_root_cursor()?;
     let (mut changes, feed) = tree.read_feed(since.map(|cursor| &cursor.feed))?;
+    changes.add_paths(demanded_paths);
     let mut observer = Observer {
         workdir,
         tree,

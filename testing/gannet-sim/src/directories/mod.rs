@@ -162,7 +162,9 @@ impl World {
                 Notice::DeletedUpdatesKept { .. } => {
                     self.count_case("commit: deletion of an unread update")
                 }
-                Notice::FilesDeleted { .. } | Notice::IgnoredFilesKept { .. } => {}
+                Notice::FilesDeleted { .. }
+                | Notice::IgnoredFilesKept { .. }
+                | Notice::Gateway { .. } => {}
             }
         }
         let has_written = self.devices[node].count_operations()? > operation_count;

@@ -286,6 +286,10 @@ impl Daemons {
             {
                 return Err("WRONG: requested content is missing after the sync");
             }
+            let reports = set.map_remotes(|remote| remote.get_status().get_block_report());
+            if reports.iter().any(|report| report.refused_root_count > 0) {
+                return Err("the relay has refused a file");
+            }
             if !self.has_pushes_until(device, start_time) {
                 return Err("WRONG: an operation is missing after the sync");
             }

@@ -58,6 +58,8 @@ in about 1,200 CSV histories (most with chunks of a few bytes) and 1,270 databas
 
 ## What stands in the way
 
+[Later figures](merge-and-save-goals.md) replace those above.
+
 - **GeoPackages with many editors** are linear, at about 8 ms per version: each is decrypted and compared, all its pages are checked, and its schema is parsed. Pages that equal the reference's could reuse its checks. Neither this nor the bytes that the first merge of a large GeoPackage writes has been worked on since: with 40 editors, two rounds took 0.80 and 1.47 CPU s on a loaded machine.
 - **Edits far apart in one version** hash every record between them, and the library builds a table of those.
 - **A save of a merged file,** or of a file with rows beside a merge that changed keys, still visits every merged file. A new process does so once: an unchanged `sync` beside 4,000 takes 0.4 CPU s.

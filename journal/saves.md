@@ -61,11 +61,32 @@ Once a program has read an update, only bytes are left as evidence. Each of thes
 | checks-1, known-B2 | An edit of an opaque update, and a stale save |
 | files2-10, files2b-5 | A committed transaction, and half of another one that leaves no lock and no journal |
 | known-B3 | A save in the instant before a rename on exfat-fuse, and no save |
+| access-9 | Two honest writers who are removed, and two stolen devices whose replacement an honest purge follows |
+| access2-9 | A timely join that only the relay had seen, and a late one that states an earlier time |
+| merge-5, known-B5 | An id that was copied before a merge, and one that was read after it |
 | files-20 | After a loss of the state, an edited tracked file, and a private file of that name |
 
 These can be decided, and were not built:
 
-- **files-25.** Move a set's main part to its displaced name in the staging directory, run the other steps, and install it last. `recover_exchange` already handles that state after a crash, but `run_step`
-  inspects the old file under its name, and `undo_step` would need the reverse order. It belongs in an installer that a simulation can kill at each call.
+- **limits-4.** A refusal where 0.4.0 merges would split a fleet. It needs a version of the merge rules in the history.
 - **files2b-2, files5-5.** A stale save of a version under a former path needs a common ancestor under the new one, to merge instead of conflict.
 - **unread9-3.** The commit that removes a read file's link has positive evidence of the read, and could store it in the record.
+
+## The rules that replaced repairs
+
+| Change | Lines added | Removed |
+|---|---|---|
+| [Ignore rules in the directory](local-ignore-rules.md) | 1,024 | 991 |
+| [Unread updates](unread-updates.md) | 1,474 | 1,329 |
+| [Removal as a function](removal-as-a-function.md), with the organizations' fixes | 2,884 | 1,294 |
+| Whole file sets, adoption, the seeds' bugs and [the later costs](merge-and-save-goals.md) | 749 | 181 |
+
+The product grew: the rules cover more than the repairs did. Three pieces were examined again, and stay, because no new rule decides their cases:
+
+| Code | Lines | What would happen without it |
+|---|---|---|
+| `omitted.rs` | 88 | Removing a tracked file that a rule matches would delete it everywhere, or it would return at each checkout. The local rules keep files *out*; this concerns files that are in. |
+| `directory_ids.rs` | 50 | Such a file, saved by rename in a renamed directory, could not be told from a private one. |
+| `organization/{removals,withdrawals,origin}.rs` | 769 | A removal in the directory would miss a concurrent grant in another repository. The two histories have no common order, and 0.4.0 needs the written revocation. |
+
+Two fleets with half their nodes on 0.4.0 passed `gannet-check`: `--scenario field --old-nodes relay,device1` and `--scenario transfers --old-nodes mirror,device0,device2`, each with `--seed 3601 --kills 30 --steps 12`.

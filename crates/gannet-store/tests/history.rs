@@ -439,3 +439,22 @@ fn dropped_tip_is_reported_across_repairs_until_it_returns() {
     }
     assert_eq!(find_lost(Default::default()), Default::default());
 }
+
+#[test]
+fn position_before_an_offset_is_that_of_the_log_at_that_length() {
+    let (directory, mut generator, segments) = create_store(0);
+    let (store, repository) = (Store::open(directory.path()).unwrap(), generator.repository);
+    let mut lengths = Vec::new();
+    for segment in generator.create_segments(20) {
+        lengths.push(store.get_change_counter().unwrap());
+        store.append(repository, vec![segment]).unwrap();
+    }
+    lengths.push(store.get_change_counter().unwrap());
+    let last = segments.len() as u64 + 20;
+    for (expected, length) in (segments.len() as u64..).zip(lengths) {
+        for lowest in [0, expected] {
+            let position = store.find_position_before(&repository, length, lowest..=last);
+            assert_eq!(position.unwrap(), expected);
+        }
+    }
+}

@@ -18,6 +18,8 @@ const DIRECTORY_VARIABLE: &str = "GANNET_TEST_SEALED_SITE";
 /// Each case tests every so many calls, from an offset of its own, unless `GANNET_TEST_EVERY_CALL` is set.
 const CALL_STRIDE: u64 = 6;
 const PACK_BYTES: u64 = 16_000;
+/// With this file, the bucket exists from the start, and the spool is copied and purged before it is sealed.
+const COPY_MARKER_NAME: &str = "copies";
 
 /// The first 8 are in small packs, and the others in the spool. One of each is purged.
 fn generate_site_files() -> (Vec<File>, Vec<File>, Vec<File>) {
@@ -35,11 +37,21 @@ fn open_content(directory: &Path) -> Result<Content, SealError> {
         .then(|| LocalStorage::open(&bucket))
         .transpose()?;
     let storage = storage.map(|storage| Arc::new(storage) as _);
-    Content::open(&directory.join("data"), &[], storage, PACK_BYTES)
+    let factor = if directory.join(COPY_MARKER_NAME).exists() {
+        2
+    } else {
+        1
+    };
+    Content::open(&directory.join("data"), &[], storage, factor * PACK_BYTES)
 }
 
 fn run_steps(directory: &Path) -> Result<Content, SealError> {
     let (content, (_, purged, kept)) = (open_content(directory)?, generate_site_files());
+    if directory.join(COPY_MARKER_NAME).exists() {
+        content.sealer.seal_due_blocks(0)?;
+        content.purge_files(&purged, &kept)?;
+        content.sealer.seal_due_blocks(1)?;
+    }
     content.sealer.flush()?;
     content.purge_files(&purged, &kept)?;
     content.sealer.flush()?;
@@ -65,7 +77,16 @@ fn run_attached(disk: &Disk) -> bool {
 }
 
 fn check_every_call(has_bucket: bool, fault: Fault, first_call: u64) {
-    let (template, (files, purged, kept)) = (create_directory(), generate_site_files());
+    check_every_call_in(create_directory(), has_bucket, fault, first_call);
+}
+
+fn check_every_call_in(
+    template: tempfile::TempDir,
+    has_bucket: bool,
+    fault: Fault,
+    first_call: u64,
+) {
+    let (files, purged, kept) = generate_site_files();
     let content = open_content(template.path()).unwrap();
     for file in files[..8].chunks(1) {
         content.put_files(file).unwrap();
@@ -80,7 +101,7 @@ fn check_every_call(has_bucket: bool, fault: Fault, first_call: u64) {
     content.put_files(std::slice::from_ref(&other)).unwrap();
     drop(content);
     if has_bucket {
-        std::fs::create_dir(template.path().join("bucket")).unwrap();
+        std::fs::create_dir_all(template.path().join("bucket")).unwrap();
     }
     let all = [&kept[..], &[other]].concat();
     // A disk that fails from the commit of the index on needs that very call.
@@ -143,4 +164,14 @@ fn failing_disk_and_power_loss_on_a_volume() {
 #[test]
 fn full_disk_and_power_loss_during_the_move_to_a_bucket() {
     check_every_call(true, Fault::Full, 4);
+}
+
+#[test]
+fn kill_or_failed_call_and_power_loss_while_the_spool_is_copied() {
+    for (fault, first_call) in [(Fault::Kill, 5), (Fault::Error, 2)] {
+        let template = create_directory();
+        std::fs::create_dir(template.path().join("bucket")).unwrap();
+        std::fs::write(template.path().join(COPY_MARKER_NAME), "").unwrap();
+        check_every_call_in(template, true, fault, first_call);
+    }
 }

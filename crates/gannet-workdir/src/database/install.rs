@@ -132,8 +132,10 @@ impl Database<'_> {
                 });
         }
         // A new log has no earlier frames from which a flush would have to separate its header, and
-        // the checkpoint flushes it anyway.
-        let defers_flush = self.is_in_wal_mode() && self.get_stat(SideFile::Wal)?.is_none();
+        // the checkpoint flushes it anyway. On macOS only a second flush takes its name out of the drive's cache.
+        let defers_flush = self.is_in_wal_mode()
+            && !self.workdir.get_semantics().defers_cache_flush
+            && self.get_stat(SideFile::Wal)?.is_none();
         let mut target = (self.connect(OpenFlags::SQLITE_OPEN_READ_WRITE)).map_err(convert_busy)?;
         // A connection in TRUNCATE or PERSIST mode keeps its journal open.
         if !self.workdir.get_semantics().can_remove_open_files

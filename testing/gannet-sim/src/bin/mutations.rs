@@ -191,6 +191,12 @@ const MUTATIONS: &[Mutation] = &[
         ["!self.get_semantics().may_hide_reads", "true"],
     ),
     run_scenarios!(
+        "sim14-6",
+        "scenarios: checkpoint before a Mac has the name of the log",
+        "gannet-workdir/src/database/install.rs",
+        ["&& !self.workdir.get_semantics().defers_cache_flush", ""],
+    ),
+    run_scenarios!(
         "sim13-2",
         "scenarios: suspend one part of a set",
         "gannet-workdir/src/durability.rs",

@@ -271,7 +271,7 @@ impl Codec {
 }
 
 /// Opens the existing database at `path` as an application does that neither flushes nor waits for a lock.
-pub(super) fn open_database(path: &Path) -> rusqlite::Result<Connection> {
+pub fn open_database(path: &Path) -> rusqlite::Result<Connection> {
     let vfs_name = vfs::get_sqlite_vfs(path).expect("the path is on a simulated machine");
     let connection =
         Connection::open_with_flags_and_vfs(path, OpenFlags::SQLITE_OPEN_READ_WRITE, vfs_name)?;

@@ -17,7 +17,10 @@ use gannet_memfs::Profile;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 
-pub use self::device::{Device, UserDirectory};
+pub use self::{
+    dataset::open_database,
+    device::{Device, UserDirectory},
+};
 use self::{faults::Disturbance, ledger::Records, user::Team};
 use crate::{Counters, Rng, Violation, determinism::run_reproducibly};
 

@@ -15,7 +15,7 @@ use gannet::{CONFLICT_MARKER, workdir::CommitOptions};
 use gannet_memfs::{CallKind, Fault, Profile};
 use gannet_platform::vfs;
 use gannet_sim::{
-    directories::{Device, UserDirectory},
+    directories::{Device, UserDirectory, open_database},
     run_reproducibly,
 };
 use rand::{Rng, SeedableRng};
@@ -119,6 +119,12 @@ impl Run {
                     Vec::from_iter(paths.iter().filter_map(|path| path.strip_suffix(extension)))
                 };
                 assert_equal(list_stems(first), list_stems(second))?
+            }
+            "checks" => {
+                let connection = open_database(&directory.get_path(argument))?;
+                let result =
+                    connection.query_row("PRAGMA integrity_check", [], |row| row.get(0))?;
+                assert_equal(result, "ok".to_owned())?
             }
             "matches" => {
                 let entries = device.list_entries()?.into_iter();
@@ -260,6 +266,13 @@ fn run_user_action(directory: &UserDirectory, action: &str) -> Result {
             directory.save_file(path, &parse_content(argument), verb == "write")?
         }
         "read" => vfs::read(directory.get_path(path)).map(drop)?,
+        "sql" => {
+            let path = directory.get_path(path);
+            if !vfs::exists(&path) {
+                vfs::write(&path, [])?;
+            }
+            open_database(&path)?.execute_batch(argument)?
+        }
         "remove" => vfs::remove_file(directory.get_path(path))?,
         "rename" => vfs::rename(directory.get_path(path), directory.get_path(argument))?,
         _ => return Err(format!("unknown action {verb:?}").into()),

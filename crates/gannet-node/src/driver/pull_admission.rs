@@ -82,3 +82,119 @@ impl PullAdmission {
         has_turn
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use ed25519_zebra::{SigningKey, VerificationKeyBytes};
+    use gannet_core::{
+        Body, Changes, Checkpoint, DeviceKey, EpochId, Genesis, MemoryHistory, Origin, PeerKey,
+        RepositoryId, SegmentBuilder, VerifiedSegment,
+    };
+    use gannet_sync::session::{Access, Initiator, InitiatorEvent};
+    use tokio::sync::Semaphore;
+
+    use super::*;
+
+    fn sign_segment(
+        repository: RepositoryId,
+        origin: Origin,
+        create_body: impl FnOnce(PeerKey) -> Body,
+    ) -> VerifiedSegment {
+        let key = SigningKey::from([1; 32]);
+        let author = PeerKey(VerificationKeyBytes::from(&key).into());
+        let mut builder = SegmentBuilder::new(repository, origin, Vec::new());
+        builder.push(create_body(author)).unwrap();
+        let segment = builder.finish(|message| key.sign(message).to_bytes());
+        segment.unwrap().verify(author).unwrap()
+    }
+
+    /// Returns the first two segments of a repository.
+    fn create_segments(nonce_byte: u8) -> [VerifiedSegment; 2] {
+        let genesis = sign_segment(RepositoryId::ZERO, Origin::Genesis, |signing| {
+            let creator = DeviceKey {
+                signing,
+                agreement: [9; 32],
+                binding: None,
+            };
+            Body::Genesis(Box::new(Genesis {
+                nonce: [nonce_byte; 32],
+                creator,
+                recovery: None,
+                label: Default::default(),
+            }))
+        });
+        let origin = Origin::After(genesis.get_last_locator());
+        let change = sign_segment(genesis.get_repository(), origin, |_| {
+            Body::Changes(Changes {
+                epoch: EpochId::default(),
+                roots: Vec::new(),
+                ciphertext: vec![0; 100].into(),
+            })
+        });
+        [genesis, change]
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn overloaded_thread_acknowledges_a_push_and_refuses_only_if_a_pull_remains() {
+        for has_pull in [true, false] {
+            let [mut relay, mut device] = [(); 2].map(|()| MemoryHistory::default());
+            let mut initiator = Initiator::new(PeerKey([1; 32]), PeerKey([2; 32]));
+            for (nonce_byte, relay_count, device_count) in
+                [(0, 1, 2), (1, 1 + usize::from(has_pull), 1)]
+            {
+                let segments = create_segments(nonce_byte);
+                let repository = segments[0].get_repository();
+                relay
+                    .append(repository, segments[..relay_count].to_vec())
+                    .unwrap();
+                device
+                    .append(repository, segments[..device_count].to_vec())
+                    .unwrap();
+                initiator.start(repository, Checkpoint::default());
+            }
+            let mut responder = Responder::new(PeerKey([1; 32]), Access::Replicate);
+            let permits = Arc::new(Semaphore::new(1));
+            let _permit = permits.clone().try_acquire_owned().unwrap();
+            let (mut admission, mut is_refused) = (PullAdmission::PushOnly { _permit }, false);
+            for _ in 0..10 {
+                admission.prepare_step(&mut responder);
+                while let Some(frame) = responder.poll_frame(&relay) {
+                    initiator.handle_frame(&device, frame).unwrap();
+                }
+                admission.handle_step(&responder, &Timeline::DISABLED);
+                is_refused = timeout(Duration::ZERO, admission.wait_for_turn()).await == Ok(false);
+                if is_refused {
+                    break;
+                }
+                let writes = responder.poll_writes(&relay);
+                if !writes.is_empty() {
+                    let outcomes = relay.write(writes).unwrap();
+                    responder.handle_written(&relay, outcomes);
+                }
+                while let Some(frame) = initiator.poll_frame(&device) {
+                    responder.handle_frame(&relay, frame).unwrap();
+                }
+            }
+
+            let writes = initiator.poll_writes(&device);
+            let outcomes = device.write(writes).unwrap();
+            initiator.handle_written(&device, outcomes);
+            let events = std::iter::from_fn(|| initiator.poll_event());
+            let pushed_count = events
+                .filter(|event| matches!(event, InitiatorEvent::Pushed(_)))
+                .count();
+            let statistics = responder.get_statistics();
+            assert_eq!(
+                (
+                    pushed_count,
+                    statistics.operations_received,
+                    statistics.operations_sent
+                ),
+                (2, 1, 0)
+            );
+            assert_eq!((is_refused, permits.available_permits()), (has_pull, 1));
+        }
+    }
+}

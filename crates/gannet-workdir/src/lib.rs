@@ -51,6 +51,7 @@ mod refill;
 mod release;
 mod renames;
 mod repair;
+mod resolve;
 mod restore;
 mod saves;
 mod scanner;

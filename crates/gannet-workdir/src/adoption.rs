@@ -463,7 +463,7 @@ impl Locked<'_> {
             return Ok(());
         }
         repository.manage_files().update_wants()?;
-        self.refill_blocks()?;
+        self.rebuild_wanted_blocks()?;
         let (tree, mut directories) = (repository.get_tree()?, DirectoryCache::new(&workdir.root));
         for path in paths {
             // A version that is a delta cannot be rebuilt, but the file has the unchanged chunks of its base.

@@ -159,7 +159,7 @@ impl Workdir {
         if options.is_before_sync && options.scope.is_none_or(Scope::is_all) {
             // The commit stands. Whatever this cannot rebuild, such as on a reader, stays wanted from holders.
             let _ = locked.check_conflict_roots();
-            let _ = locked.refill_blocks();
+            let _ = locked.rebuild_wanted_blocks();
             if let Ok(replaced) = locked.replace_lost_roots() {
                 report.operation_ids.extend(replaced.operation_ids);
                 report.written_count += replaced.written_count;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Workdir, WorkdirError, filesystem::DirectoryCache, omitted::OmittedStatExt,
-    record::Fingerprint, refill::WorkingFile,
+    rebuild::WorkingFile, record::Fingerprint,
 };
 use crate::{FileManager, Result};
 

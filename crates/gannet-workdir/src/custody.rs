@@ -15,8 +15,8 @@ use super::{
     Locked, Workdir, WorkdirError,
     error::CheckoutError,
     plan::Task,
+    rebuild::{RebuildOutcome, WorkingFile},
     record::Record,
-    refill::{RebuildOutcome, WorkingFile},
 };
 use crate::{FileManager, ManageFiles, Result};
 

@@ -11,7 +11,7 @@ use gannet_local::{LocalRepository, Tree};
 use gannet_model::{BlockContent, ContentRef, TreePath};
 use gannet_platform::vfs::File;
 
-use super::{Workdir, filesystem::DirectoryCache, refill::WorkingFile, space::SelectedFile};
+use super::{Workdir, filesystem::DirectoryCache, rebuild::WorkingFile, space::SelectedFile};
 use crate::{FileManager, Result};
 
 /// A smaller file is fetched, since it usually arrives in a stream before it is wanted.

@@ -16,9 +16,9 @@ use gannet_platform::vfs as fs;
 use gannet_store::ReachableBlocks;
 
 use super::{
-    BlockedFile, Locked, Scope, Selection, Workdir, WorkdirError, error::CheckoutError,
-    file_sets::sort_keeping_sets, filesystem::DirectoryCache, ignore::has_ignore_rules, plan::Task,
-    refill::WorkingFile, release::Release,
+    BlockedFile, Locked, Scope, Selection, Workdir, WorkdirError, block_eviction::BlockEviction,
+    error::CheckoutError, file_sets::sort_keeping_sets, filesystem::DirectoryCache,
+    ignore::has_ignore_rules, plan::Task, rebuild::WorkingFile,
 };
 use crate::{FileManager, ManageFiles, Result};
 
@@ -183,9 +183,9 @@ impl FileManager<'_> {
                 roots.remove(&file.content.root);
             }
         }
-        let mut release = Release::default();
-        release.add_removable(self.repository, &Vec::from_iter(roots), options.get_trust())?;
-        release.apply(self.repository, workdir, options.dry_run, &mut report)?;
+        let mut eviction = BlockEviction::default();
+        eviction.add_removable(self.repository, &Vec::from_iter(roots), options.get_trust())?;
+        eviction.apply(self.repository, workdir, options.dry_run, &mut report)?;
         drop(writer);
         if !options.dry_run {
             self.update_wants()?;
@@ -569,8 +569,8 @@ impl Locked<'_> {
             earlier_roots.remove(&file.content.root);
             !modified.contains(&file.path) && !needed_roots.contains(&file.content.root)
         });
-        let (mut release, mut report) = (Release::default(), EvictReport::default());
-        release.add_removable(repository, &Vec::from_iter(earlier_roots), trust)?;
+        let (mut eviction, mut report) = (BlockEviction::default(), EvictReport::default());
+        eviction.add_removable(repository, &Vec::from_iter(earlier_roots), trust)?;
 
         let roots: Vec<_> = files.iter().map(|file| file.content.root).collect();
         let is_complete = repository
@@ -600,7 +600,7 @@ impl Locked<'_> {
             let retained = match list_retained_blocks(&blocks, &file.content, file.size) {
                 // The working file does not give the blocks of an invalid version, so they stay.
                 Err(ContentError::InvalidBlock { .. }) => {
-                    release.add_root(file.content.root, false, HashSet::new());
+                    eviction.add_root(file.content.root, false, HashSet::new());
                     continue;
                 }
                 retained => retained?,
@@ -626,9 +626,9 @@ impl Locked<'_> {
                     !(repository.manage_files()).is_content_invalid(&content, file.size)?;
             }
             report.file_count += usize::from(is_allowed);
-            release.add_root(file.content.root, is_allowed, retained);
+            eviction.add_root(file.content.root, is_allowed, retained);
         }
-        release.apply(repository, Some(workdir), dry_run, &mut report)?;
+        eviction.apply(repository, Some(workdir), dry_run, &mut report)?;
         Ok(report)
     }
 }

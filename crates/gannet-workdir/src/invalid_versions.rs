@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use gannet_local::FileEntry;
 use serde::{Deserialize, Serialize};
 
-use crate::{FileManager, Result, Workdir, filesystem::DirectoryCache, refill::WorkingFile};
+use crate::{FileManager, Result, Workdir, filesystem::DirectoryCache, rebuild::WorkingFile};
 
 const INVALID_VERSIONS_EXTENSION: &str = "invalid-versions";
 /// The file that says whether [`FileManager::migrate_own_versions`] has run.

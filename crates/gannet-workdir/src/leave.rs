@@ -9,8 +9,9 @@ use gannet_platform::vfs as fs;
 
 use super::{
     EvictOptions, EvictReport, MARKER_FILE_NAME, Workdir, WorkdirError,
-    content_requests::REQUESTS_EXTENSION, merge::VIEWS_EXTENSION, priorities::PRIORITIES_EXTENSION,
-    refill::REFILL_EXTENSION, release::Release, selection::SELECTION_EXTENSION,
+    block_eviction::BlockEviction, content_requests::REQUESTS_EXTENSION, merge::VIEWS_EXTENSION,
+    priorities::PRIORITIES_EXTENSION, rebuild::COMPACTION_EXTENSION,
+    selection::SELECTION_EXTENSION,
 };
 use crate::{FileManager, Result};
 
@@ -35,9 +36,9 @@ impl FileManager<'_> {
             self.repository.check_not_suspended()?;
             check_shared()?;
             self.check_no_custody(workdir.as_ref(), options)?;
-            let (mut release, roots) = (Release::default(), self.list_named_roots()?);
-            release.add_removable(self.repository, &roots, options.get_trust())?;
-            release.apply(self.repository, None, options.dry_run, &mut report)?;
+            let (mut eviction, roots) = (BlockEviction::default(), self.list_named_roots()?);
+            eviction.add_removable(self.repository, &roots, options.get_trust())?;
+            eviction.apply(self.repository, None, options.dry_run, &mut report)?;
         }
         if options.dry_run {
             return Ok(report);
@@ -51,7 +52,7 @@ impl FileManager<'_> {
         let settings = [
             SELECTION_EXTENSION,
             PRIORITIES_EXTENSION,
-            REFILL_EXTENSION,
+            COMPACTION_EXTENSION,
             REQUESTS_EXTENSION,
         ]
         .map(|extension| device.get_layout().get_repository_path(&id, extension));

@@ -23,8 +23,8 @@ use super::{
     filesystem::DirectoryCache,
     omitted::OmittedStatExt,
     plan::Task,
+    rebuild::WorkingFile,
     record::Record,
-    refill::WorkingFile,
 };
 use crate::{ManageFiles, Result, WorkdirError};
 

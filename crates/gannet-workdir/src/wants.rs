@@ -17,7 +17,7 @@ use super::{
     merge::ViewScope,
     omitted::OmittedStatExt,
     plan::list_set_parts,
-    refill::WorkingFile,
+    rebuild::WorkingFile,
     space::{SelectedFile, Usage},
     state::RecordCursor,
 };
@@ -60,7 +60,7 @@ struct FileSorter<'a> {
     authors: Option<gannet_local::AuthorIndex<'a>>,
     selected: Vec<SelectedFile>,
     /// The roots that remotes are asked about, although this device does not fetch them.
-    released: Vec<BlockId>,
+    evicted: Vec<BlockId>,
     /// The compacted working files that are about to be replaced.
     bases: Vec<WorkingFile>,
 }
@@ -330,7 +330,7 @@ impl<'a> FileSorter<'a> {
             workdir,
             authors: authors.transpose()?,
             selected: Vec::new(),
-            released: Vec::new(),
+            evicted: Vec::new(),
             bases: Vec::new(),
         })
     }
@@ -343,7 +343,7 @@ impl<'a> FileSorter<'a> {
             && !is_matched
             && authors.has_removed_author(&entry)?
         {
-            self.released.extend(root);
+            self.evicted.extend(root);
         }
         let create_file = || SelectedFile::new(&entry, self.priorities, selection);
         let Some(workdir) = self.workdir else {
@@ -358,7 +358,7 @@ impl<'a> FileSorter<'a> {
             .flatten()
             .filter(|record| !record.is_database() && !record.stat.is_omitted())
         {
-            Some(record) if record.has_content_of(&entry) => self.released.extend(root),
+            Some(record) if record.has_content_of(&entry) => self.evicted.extend(root),
             record if workdir.is_selected_after_checkout(self.tree, selection, &entry)? => {
                 self.selected.extend(create_file());
                 if let Some(record) = record
@@ -383,7 +383,7 @@ impl<'a> FileSorter<'a> {
             workdir.rebuild_files(&self.manager.select_incomplete(self.bases)?)?;
         }
         (repository.get_device().get_block_store()?)
-            .add_released_roots(&repository.get_id(), &self.released)?;
+            .add_evicted_roots(&repository.get_id(), &self.evicted)?;
         Ok(self.selected)
     }
 }

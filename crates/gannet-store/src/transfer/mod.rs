@@ -4,6 +4,7 @@
 pub(crate) mod consumers;
 pub(crate) mod digests;
 mod erasure;
+mod evicted;
 mod expiry;
 pub(crate) mod orphans;
 mod partials;
@@ -12,7 +13,6 @@ pub(crate) mod reachable;
 pub(crate) mod receipts;
 mod refusal;
 pub(crate) mod registration;
-mod released;
 mod remotes;
 mod roots;
 pub(crate) mod want_updates;

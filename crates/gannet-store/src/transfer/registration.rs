@@ -1,7 +1,7 @@
 //! Compares the roots that a history names with the stored blocks. The `roots` table is only a cache of
 //! that comparison, and lacks rows after the block index was lost, rebuilt, rolled back or restored.
 //!
-//! An *unconfirmed* root is one that this device wrote and lacks, with no record of why. It is a released
+//! An *unconfirmed* root is one that this device wrote and lacks, with no record of why. It is an evicted
 //! root with a `block_count` of 1, so that it counts as not held and remotes are asked about it.
 //! Once they lack it, it is a damaged root whose want has an `is_repair` of 2.
 
@@ -158,7 +158,7 @@ impl BlockStore {
     }
 
     /// Makes those of `roots` damaged that would be unconfirmed if no remote had acknowledged them.
-    /// [`Self::confirm_lost_roots`] and [`Self::repair_released_roots`] both skip them.
+    /// [`Self::confirm_lost_roots`] and [`Self::repair_evicted_roots`] both skip them.
     pub fn confirm_acknowledged_roots(
         &self,
         repository: &RepositoryId,
@@ -224,7 +224,7 @@ impl BlockStore {
             roots::insert_roots(connection, &complete)?;
             for id in &unconfirmed {
                 if !is_accounted_for(connection, number, id)? {
-                    roots::insert_released_roots(connection, number, &[*id], 1)?;
+                    roots::insert_evicted_roots(connection, number, &[*id], 1)?;
                     connection
                         .prepare_cached("INSERT OR IGNORE INTO lost_roots VALUES (?1, ?2)")?
                         .execute((number, &id.0))?;
@@ -258,7 +258,7 @@ pub(super) fn get_due_token(
         .optional()?)
 }
 
-/// Returns whether `root` is complete, released, dropped on purpose, reported as lost or held by a remote.
+/// Returns whether `root` is complete, evicted, dropped on purpose, reported as lost or held by a remote.
 fn is_accounted_for(
     connection: &Connection,
     repository: i64,

@@ -1,4 +1,4 @@
-//! Complete, released and lost roots. A released root is a row of `roots` with 0 `tree_bytes`.
+//! Complete, evicted and lost roots. An evicted root is a row of `roots` with 0 `tree_bytes`.
 
 use gannet_core::{
     BlockId, RepositoryId,
@@ -102,8 +102,8 @@ impl BlockStore {
     }
 
     /// Like [`Self::forget_roots`], but remotes are still asked whether they hold `roots`, so that their
-    /// acknowledgements stay current. It writes only if one of `roots` is not released yet.
-    pub fn release_roots(
+    /// acknowledgements stay current. It writes only if one of `roots` is not evicted yet.
+    pub fn evict_roots(
         &self,
         repository: &RepositoryId,
         roots: &[BlockId],
@@ -112,11 +112,11 @@ impl BlockStore {
             let mut select = connection.prepare_cached(
                 "SELECT 1 FROM roots WHERE repository = ?1 AND id = ?2 AND tree_bytes = 0",
             )?;
-            let mut unreleased = Vec::new();
+            let mut unevicted = Vec::new();
             for root in roots {
-                unreleased.extend((!select.exists((number, &root.0))?).then_some(root));
+                unevicted.extend((!select.exists((number, &root.0))?).then_some(root));
             }
-            Ok(unreleased)
+            Ok(unevicted)
         })?;
         if roots.is_empty() {
             return Ok(());
@@ -127,7 +127,7 @@ impl BlockStore {
                 delete_want(connection, number, root)?;
                 lose_root(connection, number, root)?;
             }
-            insert_released_roots(connection, number, &roots, 0)
+            insert_evicted_roots(connection, number, &roots, 0)
         })
     }
 
@@ -241,8 +241,8 @@ pub(crate) fn mark_damaged(connection: &Connection, repository: i64) -> Result<(
     Ok(())
 }
 
-/// Adds a released row for each of `roots` that has none. Each counts as `block_count` blocks that are not held.
-pub(super) fn insert_released_roots(
+/// Adds an evicted row for each of `roots` that has none. Each counts as `block_count` blocks that are not held.
+pub(super) fn insert_evicted_roots(
     connection: &Connection,
     repository: i64,
     roots: &[BlockId],
@@ -556,7 +556,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let store = BlockStore::open(directory.path(), BlockStoreOptions::default()).unwrap();
         let repository = RepositoryId([1; 32]);
-        let walked @ [forgotten, released, damaged] = [1, 2, 3].map(|byte| Root {
+        let walked @ [forgotten, evicted, damaged] = [1, 2, 3].map(|byte| Root {
             id: BlockId([byte; 32]),
             tree_bytes: 100,
             block_count: 1,
@@ -566,7 +566,7 @@ mod tests {
             .write(|connection| insert_repository_roots(connection, &repository, &walked));
         written.unwrap();
         store.forget_roots(&repository, &[forgotten.id]).unwrap();
-        store.release_roots(&repository, &[released.id]).unwrap();
+        store.evict_roots(&repository, &[evicted.id]).unwrap();
 
         let lost_count = store.write_repository(&repository, |connection, number| {
             request_repairs(connection, number, &walked)

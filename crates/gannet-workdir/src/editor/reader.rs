@@ -13,7 +13,7 @@ use crate::{
     Result, Workdir, WorkdirError,
     database::hash_file,
     filesystem::{DirectoryCache, FileStat},
-    refill::WorkingFile,
+    rebuild::WorkingFile,
 };
 
 /// The content of one file, all of which is on this device and was verified. Threads may share it.

@@ -133,7 +133,7 @@ impl Shared {
 fn settle_provisional_cutoffs(engine: &Engine, ids: Vec<RepositoryId>) {
     for id in BTreeSet::from_iter(ids) {
         let repository = Repository::new(engine.device.clone(), id);
-        let settlement = repository.settle_concurrent_changes();
+        let settlement = repository.reconcile_membership();
         for description in settlement.unwrap_or_else(|error| vec![error.to_string()]) {
             tracing::warn!(repository = %id, "{description}");
         }

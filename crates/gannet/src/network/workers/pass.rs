@@ -333,7 +333,7 @@ impl Pass<'_> {
             && (has_new_members
                 || (has_changed && self.open.repository.is_organization_directory()))
         {
-            self.settle_concurrent_changes();
+            self.reconcile_membership();
         }
         let has_failed_commit = (self.report.commit.as_ref())
             .is_some_and(|commit| !commit.as_ref().is_ok_and(|commit| commit.check().is_ok()));
@@ -549,8 +549,8 @@ impl Pass<'_> {
         has_written
     }
 
-    fn settle_concurrent_changes(&mut self) {
-        match self.open.repository.settle_concurrent_changes() {
+    fn reconcile_membership(&mut self) {
+        match self.open.repository.reconcile_membership() {
             Ok(descriptions) if descriptions.is_empty() => {}
             Ok(descriptions) => {
                 for description in descriptions {

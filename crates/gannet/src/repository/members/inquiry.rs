@@ -39,7 +39,7 @@ impl Device {
                 for entry in repository.get_tree()?.iter_block_files()? {
                     roots.extend(entry?.content.get_root());
                 }
-                self.get_block_store()?.add_released_roots(&id, &roots)?;
+                self.get_block_store()?.add_evicted_roots(&id, &roots)?;
                 asked.push(repository.clone());
                 positions.push(position);
             }

@@ -15,10 +15,10 @@ use crate::{
 };
 
 impl Repository {
-    /// As [`Repository::settle_concurrent_changes`], and then gives members the content keys that they lack.
+    /// As [`Repository::reconcile_membership`], and then gives members the content keys that they lack.
     /// It is for bundles, which no remote acknowledges.
     pub fn maintain_membership(&self) -> Result<Vec<String>> {
-        let descriptions = self.settle_concurrent_changes()?;
+        let descriptions = self.reconcile_membership()?;
         self.tighten_cutoffs(|_| true)?;
         self.local.maintain_membership()?;
         Ok(descriptions)
@@ -26,7 +26,7 @@ impl Repository {
 
     /// Revokes the grants that a concurrent removal overrides, and admits the devices that used an invitation
     /// concurrently with its replacement. Returns a description of each change that it wrote.
-    pub fn settle_concurrent_changes(&self) -> Result<Vec<String>> {
+    pub fn reconcile_membership(&self) -> Result<Vec<String>> {
         let mut descriptions = self.apply_directory_removals()?;
         descriptions.extend(self.review_departures()?);
         descriptions.extend(self.reveal_organization_keys()?);

@@ -18,7 +18,7 @@ impl SyncReport {
             })
         };
         let last_written = repository.local.get_last_written();
-        let settlement = repository.settle_concurrent_changes().map(|descriptions| {
+        let settlement = repository.reconcile_membership().map(|descriptions| {
             // Only now does this device know whether another writer has repeated a reader's seals. Other keys wait for
             // the next sync, which saves a round trip, and which also reports a failure.
             if (repository.get_state()).is_ok_and(|state| has_seals_by_reader(&state)) {

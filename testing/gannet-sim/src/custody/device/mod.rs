@@ -315,7 +315,7 @@ impl Device {
         self.working_files.remove(&entry.path);
         self.unpinned_paths.insert(entry.path);
         roots.retain(|root| !self.has_file(*root));
-        self.release_roots(catalog, roots, trust);
+        self.evict_roots(catalog, roots, trust);
         Ok(())
     }
 
@@ -338,7 +338,7 @@ impl Device {
         let roots: BTreeSet<_> = catalog.iter_roots().filter(is_released).collect();
         self.cases
             .extend((!roots.is_empty()).then_some("compact: blocks dropped"));
-        self.release_roots(catalog, roots, trust);
+        self.evict_roots(catalog, roots, trust);
         Ok(())
     }
 
@@ -386,7 +386,7 @@ impl Device {
     }
 
     /// Deletes the blocks of `roots` that no other content needs.
-    fn release_roots(&mut self, catalog: &Catalog, roots: BTreeSet<BlockId>, trust: Trust) {
+    fn evict_roots(&mut self, catalog: &Catalog, roots: BTreeSet<BlockId>, trust: Trust) {
         let mut unused: BTreeSet<_> = roots
             .iter()
             .flat_map(|root| &catalog.contents[root].blocks)

@@ -6,8 +6,8 @@ use super::{roots::lose_root, wants::request_repair, withdrawn::get_withdrawal};
 use crate::{BlockStore, StoreError};
 
 impl BlockStore {
-    /// Applies [`Self::release_roots`] to those of `roots` that are not complete, released or damaged.
-    pub fn add_released_roots(
+    /// Applies [`Self::evict_roots`] to those of `roots` that are not complete, evicted or damaged.
+    pub fn add_evicted_roots(
         &self,
         repository: &RepositoryId,
         roots: &[BlockId],
@@ -23,11 +23,11 @@ impl BlockStore {
             }
             Ok(unknown)
         })?;
-        self.release_roots(repository, &unknown)
+        self.evict_roots(repository, &unknown)
     }
 
-    /// Makes each of `roots`, given with its size, damaged if it is released.
-    pub fn repair_released_roots(
+    /// Makes each of `roots`, given with its size, damaged if it is evicted.
+    pub fn repair_evicted_roots(
         &self,
         repository: &RepositoryId,
         roots: &[(BlockId, u64)],
@@ -49,8 +49,8 @@ impl BlockStore {
         })
     }
 
-    /// Stops asking remotes about those of `roots` that are released.
-    pub fn forget_released_roots(
+    /// Stops asking remotes about those of `roots` that are evicted.
+    pub fn forget_evicted_roots(
         &self,
         repository: &RepositoryId,
         roots: &[BlockId],

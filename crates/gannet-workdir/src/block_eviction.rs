@@ -1,4 +1,4 @@
-//! Deletes the blocks that only released roots reach.
+//! Deletes the blocks that only evicted roots reach.
 
 use std::collections::HashSet;
 
@@ -13,18 +13,18 @@ use crate::{ManageFiles, Result};
 /// The blocks whose lengths are read at once.
 const BLOCK_PAGE_LENGTH: usize = 16_384;
 
-/// The roots that one call releases. The caller holds the repository's writer until it has applied them.
+/// The roots that one call evicts. The caller holds the repository's writer until it has applied them.
 #[derive(Default)]
-pub(super) struct Release {
-    released_roots: HashSet<BlockId>,
+pub(super) struct BlockEviction {
+    evicted_roots: HashSet<BlockId>,
     /// The roots that the call concerns and the custody rule keeps.
     retained_roots: Vec<BlockId>,
-    /// The blocks of released roots that a working file does not give.
+    /// The blocks of evicted roots that a working file does not give.
     kept_blocks: HashSet<BlockId>,
 }
 
-impl Release {
-    /// Releases each of `roots` of which the custody rule requires no copy.
+impl BlockEviction {
+    /// Evicts each of `roots` of which the custody rule requires no copy.
     pub fn add_removable(
         &mut self,
         repository: &LocalRepository,
@@ -54,10 +54,10 @@ impl Release {
         Ok(())
     }
 
-    /// Releases `root`, apart from `kept_blocks`, if `is_allowed`. Otherwise counts it as retained.
+    /// Evicts `root`, apart from `kept_blocks`, if `is_allowed`. Otherwise counts it as retained.
     pub fn add_root(&mut self, root: BlockId, is_allowed: bool, kept_blocks: HashSet<BlockId>) {
         if is_allowed {
-            self.released_roots.insert(root);
+            self.evicted_roots.insert(root);
             self.kept_blocks.extend(kept_blocks);
         } else {
             self.retained_roots.push(root);
@@ -84,7 +84,7 @@ impl Release {
             Ok(blocks.ids)
         };
         let retained = collect_blocks(&mut self.retained_roots.iter())?;
-        let mut unused = &collect_blocks(&mut self.released_roots.iter())? - &self.kept_blocks;
+        let mut unused = &collect_blocks(&mut self.evicted_roots.iter())? - &self.kept_blocks;
         let mut current_roots = HashSet::new();
         for entry in repository.get_tree()?.iter_block_files()? {
             current_roots.extend(entry?.content.get_root());
@@ -103,7 +103,7 @@ impl Release {
                         .map(|file| file.content.root),
                 );
             }
-            unused = &unused - &collect_blocks(&mut roots.difference(&self.released_roots))?;
+            unused = &unused - &collect_blocks(&mut roots.difference(&self.evicted_roots))?;
         }
         let mut last_block = None;
         while !unused.is_empty() || !retained.is_empty() {
@@ -118,18 +118,18 @@ impl Release {
             }
         }
         // The plain file of a current version is its working file too.
-        for root in self.released_roots.difference(&current_roots) {
+        for root in self.evicted_roots.difference(&current_roots) {
             let parts = store.list_plain_parts(&id, root)?;
             let parts = parts.iter().filter(|(part, _)| unused.contains(&part.id));
             report.freed_bytes += parts.map(|(_, length)| length).sum::<u64>();
         }
-        if !dry_run && !self.released_roots.is_empty() {
+        if !dry_run && !self.evicted_roots.is_empty() {
             // Remotes are asked only about current versions.
             let (current, earlier): (Vec<_>, Vec<_>) = self
-                .released_roots
+                .evicted_roots
                 .iter()
                 .partition(|root| current_roots.contains(root));
-            store.release_roots(&id, &current)?;
+            store.evict_roots(&id, &current)?;
             store.forget_roots(&id, &earlier)?;
             store.delete_blocks(&id, &Vec::from_iter(unused))?;
         }

@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{FileManager, ManageFiles, Result};
 
-pub(super) const REFILL_EXTENSION: &str = "refill";
+pub(super) const COMPACTION_EXTENSION: &str = "refill";
 
 /// A checked-out file whose content is in blocks.
 pub(super) struct WorkingFile {
@@ -43,7 +43,7 @@ pub(super) enum RebuildOutcome {
 /// The options of the last compaction, and what was rebuilt for remotes since.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
-struct RefillState {
+struct CompactionState {
     trust_relay: bool,
     trust_device: bool,
     /// The roots to drop again once they are acknowledged.
@@ -112,7 +112,7 @@ impl FileManager<'_> {
                 damaged.extend(intact.map(|file| (file.content.root, file.size)));
             }
             let store = self.repository.get_device().get_block_store()?;
-            store.repair_released_roots(&self.repository.get_id(), &damaged)?;
+            store.repair_evicted_roots(&self.repository.get_id(), &damaged)?;
             if is_requested {
                 let damaged = Vec::from_iter(damaged.iter().map(|(root, _)| *root));
                 store.confirm_acknowledged_roots(&self.repository.get_id(), &damaged)?;
@@ -120,7 +120,7 @@ impl FileManager<'_> {
             if outcomes.contains(&RebuildOutcome::Complete) {
                 let rebuilt = (files.iter().zip(outcomes))
                     .filter(|(_, outcome)| *outcome == RebuildOutcome::Complete);
-                self.update_refill_state(|state| {
+                self.update_compaction_state(|state| {
                     state
                         .rebuilt_roots
                         .extend(rebuilt.map(|(file, _)| file.content.root.0))
@@ -151,7 +151,7 @@ impl FileManager<'_> {
             }
         }
         if !superseded.is_empty() {
-            store.forget_released_roots(&id, &Vec::from_iter(superseded))?;
+            store.forget_evicted_roots(&id, &Vec::from_iter(superseded))?;
         }
         Ok(complete)
     }
@@ -181,7 +181,7 @@ impl FileManager<'_> {
             let files = workdir.list_working_files(|root| needed.contains(root))?;
             lost.extend(files.iter().map(|file| file.content.root));
         }
-        self.update_refill_state(|state| {
+        self.update_compaction_state(|state| {
             let answers = &mut state.needed_roots;
             answers.extend(needed.iter().map(|root| (root.0, remote.0)));
             lost.extend(needed.iter().filter(|root| {
@@ -216,10 +216,11 @@ impl FileManager<'_> {
         Ok(())
     }
 
-    /// Fails if the file of the requests, the refill state, the invalid versions, the eviction count or the selection is damaged.
+    /// Fails if the file of the requests, the compaction state, the invalid versions, the eviction count or the selection is damaged.
     pub fn verify_state_files(&self) -> Result<()> {
         self.repository.read_json::<Requests>(REQUESTS_EXTENSION)?;
-        self.repository.read_json::<RefillState>(REFILL_EXTENSION)?;
+        self.repository
+            .read_json::<CompactionState>(COMPACTION_EXTENSION)?;
         self.read_invalid_versions()?;
         self.get_eviction_count()?;
         self.get_selection().map(drop)
@@ -227,7 +228,7 @@ impl FileManager<'_> {
 
     /// Returns the `trust` of the last compaction, which also governs the checkouts after it.
     pub(super) fn get_compaction_trust(&self) -> Result<Trust> {
-        let state: RefillState = self.repository.read_json(REFILL_EXTENSION)?;
+        let state: CompactionState = self.repository.read_json(COMPACTION_EXTENSION)?;
         Ok(Trust {
             relay: state.trust_relay,
             device: state.trust_device,
@@ -236,7 +237,7 @@ impl FileManager<'_> {
 
     /// Records a compaction with `trust`.
     pub(super) fn set_compaction_trust(&self, trust: Trust) -> Result<()> {
-        self.update_refill_state(|state| {
+        self.update_compaction_state(|state| {
             (state.trust_relay, state.trust_device) = (trust.relay, trust.device)
         })
     }
@@ -255,8 +256,8 @@ impl FileManager<'_> {
         Ok(files)
     }
 
-    fn update_refill_state(&self, change: impl FnOnce(&mut RefillState)) -> Result<()> {
-        Ok(self.repository.update_json(REFILL_EXTENSION, |state| {
+    fn update_compaction_state(&self, change: impl FnOnce(&mut CompactionState)) -> Result<()> {
+        Ok(self.repository.update_json(COMPACTION_EXTENSION, |state| {
             change(state);
             Ok(())
         })?)
@@ -383,16 +384,16 @@ impl Locked<'_> {
         let files = manager.select_incomplete(files)?;
         let damaged = workdir.select_damaged_compactions(&Vec::from_iter(&files), true)?;
         if !damaged.is_empty() {
-            // A root that this completes is no longer released.
+            // A root that this completes is no longer evicted.
             manager.rebuild_roots(&Vec::from_iter(damaged.iter().map(|(root, _)| *root)))?;
             let store = repository.get_device().get_block_store()?;
-            store.repair_released_roots(&repository.get_id(), &damaged)?;
+            store.repair_evicted_roots(&repository.get_id(), &damaged)?;
         }
         Ok(())
     }
 
     /// Rebuilds the wanted content that a working file has, such as what was lost to damage.
-    pub(super) fn refill_blocks(&self) -> Result<()> {
+    pub(super) fn rebuild_wanted_blocks(&self) -> Result<()> {
         let (workdir, id) = (self.workdir, self.workdir.repository.get_id());
         let store = workdir.repository.get_device().get_block_store()?;
         // This also turns reported damage into wants.
@@ -476,7 +477,7 @@ impl Locked<'_> {
     /// On a compacted device, drops the blocks that were rebuilt for a remote and are acknowledged.
     pub(super) fn drop_rebuilt_blocks(&self) -> Result<()> {
         let repository = &self.workdir.repository;
-        let state: RefillState = repository.read_json(REFILL_EXTENSION)?;
+        let state: CompactionState = repository.read_json(COMPACTION_EXTENSION)?;
         if state.rebuilt_roots.is_empty()
             || !repository.manage_files().get_selection()?.is_compact()
         {
@@ -490,7 +491,7 @@ impl Locked<'_> {
                 repository.manage_files().get_compaction_trust()?,
                 false,
             )?;
-            repository.manage_files().update_refill_state(|state| {
+            repository.manage_files().update_compaction_state(|state| {
                 state
                     .rebuilt_roots
                     .retain(|root| !uploaded.contains(&BlockId(*root)))

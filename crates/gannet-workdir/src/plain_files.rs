@@ -1,14 +1,18 @@
 //! Decides which received files are stored once, as a hard link of a plain file in the block store.
 
+use std::path::{Path, PathBuf};
+
 use gannet_core::is_media_path;
 use gannet_local::{FileEntry, Tree};
 use gannet_model::{BlockContent, TreePath};
-use gannet_platform::{Flush, vfs::Directory};
+use gannet_platform::{
+    Flush,
+    vfs::{self, Directory, File},
+};
 use gannet_store::blocks::PlainPart;
-use gannet_workdir_rules::EarlierBases;
 
 use super::{Workdir, filesystem::Node, space::SelectedFile};
-use crate::{FileManager, Result, WorkdirError};
+use crate::{FileManager, Result};
 
 /// A smaller file has too much of its content in the blocks that stay in a pack.
 const MIN_FILE_BYTES: u64 = 1 << 20;
@@ -81,30 +85,27 @@ impl FileManager<'_> {
 }
 
 impl Workdir {
+    /// Returns the path of the plain file of `content`, which has `size` bytes, if it has one.
+    pub(super) fn find_plain_file(&self, content: &BlockContent, size: u64) -> Option<PathBuf> {
+        let store =
+            (size >= MIN_FILE_BYTES).then(|| self.repository.get_device().get_block_store())?;
+        let path = store
+            .ok()?
+            .get_plain_path(&self.repository.get_id(), &content.root);
+        vfs::exists(&path).then_some(path)
+    }
+
     /// Makes the staged file `slot` a link of the plain file of `entry`, and returns whether it has.
     pub(super) fn link_plain_file(
         &self,
-        (entry, content): (&FileEntry, &BlockContent),
-        earlier_bases: &EarlierBases,
+        entry: &FileEntry,
+        content: &BlockContent,
         slot: &str,
     ) -> Result<bool> {
-        // The proof that an update is unread counts its links.
-        if !is_candidate(&entry.path, entry.size)
-            || entry.executable
-            || self.should_link(earlier_bases)
-        {
-            return Ok(false);
-        }
         let path = self.get_staging_path().join(slot);
-        Ok((self.repository).link_plain_file(content, entry.size, &path)?)
-    }
-
-    /// Makes the names of the plain files durable, as a part of `flush`.
-    pub(super) fn sync_plain_directory(&self, flush: &Flush) -> Result<()> {
-        let store = self.repository.get_device().get_block_store()?;
-        let path = store.get_plain_directory(&self.repository.get_id());
-        (Directory::open(&path).and_then(|directory| flush.sync_directory(directory.as_handle())))
-            .map_err(WorkdirError::from_io("sync", &path))
+        Ok(is_candidate(&entry.path, entry.size)
+            && !entry.executable
+            && (self.repository).link_plain_file(content, entry.size, &path)?)
     }
 
     /// Returns whether the block store has a link of the file at `path`, which has `inode`.
@@ -120,5 +121,18 @@ impl Workdir {
             directory.ok()?.get_node(&name).ok()?
         };
         matches!(find_node(), Some(Node::File(stat)) if stat.inode == inode)
+    }
+}
+
+/// Makes the plain file or its directory at `path` durable, as a part of `flush`. A failure costs at most a second download.
+pub(super) fn sync_plain_path(flush: &Flush, path: &Path) {
+    let result = match vfs::is_dir(path) {
+        true => {
+            Directory::open(path).and_then(|directory| flush.sync_directory(directory.as_handle()))
+        }
+        false => File::open(path).and_then(|file| flush.sync_read_only_file(&*file)),
+    };
+    if let Err(error) = result {
+        tracing::warn!(%error, path = %path.display(), "cannot flush received media in the home");
     }
 }

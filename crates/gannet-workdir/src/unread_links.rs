@@ -107,16 +107,6 @@ impl UnreadLinks {
         }
     }
 
-    /// Like [`Self::is_unread`], and whether no other name, as after a rename, still has the bytes of that file.
-    pub fn is_last_unread_copy(&self, path: &str, checked_out: &FileStat) -> io::Result<bool> {
-        let Some(metadata) = self.read_metadata(path, checked_out.inode)? else {
-            return self.has_deletion_marker(path);
-        };
-        // The mark keeps its distance to the modification time until a write.
-        let has_other_copy = metadata.link_count > 1 && super::access_times::is_unread(&metadata);
-        Ok(has_unread_mark(&metadata, checked_out) && !has_other_copy)
-    }
-
     /// Returns the earlier bases of a file at `path` whose record was lost. A link to its `inode` shows that it had some.
     pub fn recover_earlier_bases(&self, path: &str, inode: u64) -> EarlierBases {
         match self.is_absent(path, inode) {
@@ -232,6 +222,27 @@ impl UnreadLinks {
 }
 
 impl Workdir {
+    /// Like [`UnreadLinks::is_unread`], and whether no other name, as after a rename, still has the bytes of that file.
+    pub(super) fn is_last_unread_copy(
+        &self,
+        path: &str,
+        checked_out: &FileStat,
+    ) -> io::Result<bool> {
+        let links = &self.state.unread_links;
+        let Some(metadata) = links.read_metadata(path, checked_out.inode)? else {
+            return links.has_deletion_marker(path);
+        };
+        // The mark keeps its distance to the modification time until a write.
+        let has_other_copy = self.has_user_name(path, checked_out.inode, &metadata)
+            && super::access_times::is_unread(&metadata);
+        Ok(has_unread_mark(&metadata, checked_out) && !has_other_copy)
+    }
+
+    /// Returns whether the linked update of `path`, which has `inode` and `metadata`, has a name that is not Gannet's own.
+    fn has_user_name(&self, path: &str, inode: u64, metadata: &Metadata) -> bool {
+        metadata.link_count > 2 || metadata.link_count == 2 && !self.has_plain_link(path, inode)
+    }
+
     /// Links the staged file `slot` within the staging directory if its `record` needs a link, and
     /// returns whether it does. Only a full disk is an error, since some file systems have no hard links.
     pub(super) fn stage_unread_link(&self, slot: &str, record: &Record) -> io::Result<bool> {
@@ -315,7 +326,7 @@ impl Workdir {
             .collect()
     }
 
-    pub(super) fn should_link(&self, earlier_bases: &EarlierBases) -> bool {
+    fn should_link(&self, earlier_bases: &EarlierBases) -> bool {
         self.get_semantics().reads_keep_access_times
             && !earlier_bases.is_empty()
             && self.has_access_times().unwrap_or(true)
@@ -431,7 +442,7 @@ impl Workdir {
         };
         let node = directories.get_node(path);
         let is_in_place = matches!(node, Ok(Some(Node::File(found))) if found.inode == stat.inode);
-        let has_other_name = metadata.link_count > 1;
+        let has_other_name = self.has_user_name(path, stat.inode, &metadata);
         if has_unread_mark(&metadata, stat) {
             // A file that was moved keeps its link, since it may be read or return before its deletion is committed.
             if !has_other_name && node.is_ok() && !is_in_place {

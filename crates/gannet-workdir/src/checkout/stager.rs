@@ -1,9 +1,9 @@
 //! Writes new files into the staging directory.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     io::{self, Write},
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    path::PathBuf,
 };
 
 use gannet_content::{
@@ -28,6 +28,7 @@ use crate::{
     filesystem::{DirectoryCache, FileStat, set_mtime},
     install::{Installer, SlotState, Step, recovery::encode_steps},
     merge::ViewDescriptions,
+    plain_files::sync_plain_path,
     plan::Task,
     record::Record,
     staged_output::StagedOutput,
@@ -49,7 +50,8 @@ pub(super) struct Stager<'a> {
     contents: &'a InlineContents<'a>,
     displacement: Option<Displacement>,
     progress: &'a ProgressCounter<'a>,
-    has_plain_links: AtomicBool,
+    /// The directory of the plain files that were read, and those that were copied. A linked one is flushed as its slot.
+    plain_paths: Mutex<BTreeSet<PathBuf>>,
 }
 
 /// When the staged files are flushed.
@@ -67,8 +69,8 @@ enum FlushTarget {
     Journal,
     Staging,
     Views,
-    /// The other names of the files that are stored once.
-    PlainFiles,
+    /// One of [`Stager::plain_paths`].
+    Plain(PathBuf),
     /// A file of this slot, or without one the staged file itself.
     Slot(usize, Option<File>),
 }
@@ -111,7 +113,7 @@ impl<'a> Stager<'a> {
             contents,
             displacement: workdir.read_displacement()?,
             progress,
-            has_plain_links: false.into(),
+            plain_paths: Mutex::default(),
         })
     }
 
@@ -232,11 +234,8 @@ impl<'a> Stager<'a> {
             FlushTarget::Staging,
             FlushTarget::Views,
         ];
-        targets.extend(
-            self.has_plain_links
-                .load(Relaxed)
-                .then_some(FlushTarget::PlainFiles),
-        );
+        let plain_paths = std::mem::take(&mut *self.plain_paths.lock());
+        targets.extend(plain_paths.into_iter().map(FlushTarget::Plain));
         let flush =
             FlushRequest::new(staging.as_handle(), slots.len() + views.count_files() + 2).wait();
         match &self.flush_mode {
@@ -258,7 +257,10 @@ impl<'a> Stager<'a> {
             FlushTarget::Staging => {
                 (flush.sync_directory(staging.as_handle())).map_err(describe_error())
             }
-            FlushTarget::PlainFiles => workdir.sync_plain_directory(&flush),
+            FlushTarget::Plain(path) => {
+                sync_plain_path(&flush, path);
+                Ok(())
+            }
             FlushTarget::Views => views.sync_with(&flush),
             FlushTarget::Slot(slot, file) => {
                 let result = match file {
@@ -349,14 +351,24 @@ impl<'a> Stager<'a> {
 
     /// Returns the staged file, if the block store's own file could become that. After an error, copying it reports the cause.
     fn take_plain_file(&self, new: &NewFile) -> Option<File> {
-        let (Some(Content::Blocks(content)), (_, None)) = (&new.content, new.job) else {
+        let (Some(Content::Blocks(content)), (_, old)) = (&new.content, new.job) else {
             return None;
         };
-        let (name, earlier_bases) = (&new.name, &new.inheritance.earlier_bases);
-        if !(self
-            .workdir
-            .link_plain_file((new.entry, content), earlier_bases, name))
-        .ok()?
+        let (name, path) = (
+            &new.name,
+            self.workdir.find_plain_file(content, new.entry.size)?,
+        );
+        (self.plain_paths.lock()).extend(
+            path.parent()
+                .map(PathBuf::from)
+                .into_iter()
+                .chain([path.clone()]),
+        );
+        if old.is_some()
+            || !self
+                .workdir
+                .link_plain_file(new.entry, content, name)
+                .ok()?
         {
             return None;
         }
@@ -368,7 +380,7 @@ impl<'a> Stager<'a> {
         .then(|| self.installer.staging.open_file(name).ok())
         .flatten();
         match file {
-            Some(_) => self.has_plain_links.store(true, Relaxed),
+            Some(_) => _ = self.plain_paths.lock().remove(&path),
             None => _ = self.installer.staging.remove_file(name),
         }
         file.map(|(file, _)| file)

@@ -26,12 +26,7 @@ impl Workdir {
                 continue;
             }
             // After an I/O error, a conflict is better than the loss of the update.
-            match (self
-                .state
-                .unread_links
-                .is_last_unread_copy(path, &record.stat))
-            .unwrap_or(true)
-            {
+            match self.is_last_unread_copy(path, &record.stat).unwrap_or(true) {
                 // Deleting one version of a merge or a conflict would change what the others mean.
                 true if record.base.source_path == *path
                     && record.base.versions.len() == 1

@@ -180,6 +180,50 @@ fn uncommitted_edit_is_neither_served_nor_overwritten() {
     assert!(reader.read_file(PATH) == expected && other.read_file(PATH) == expected);
 }
 
+/// media14-2
+#[test]
+fn edit_in_place_before_a_deletion_is_no_damage() {
+    let Fixture { reader, .. } = &Fixture::new();
+    overwrite_in_place(reader, PATH, SIZE / 2, b"edited");
+    reader.remove_file(PATH);
+    reader.run_ok(&["sync"]);
+    assert_safe(reader);
+}
+
+/// media14-1. Such a file may be the updated one under a new name, so it is an unread update too.
+#[test]
+fn file_that_arrives_beside_an_update_is_stored_once_and_protected() {
+    let Fixture {
+        author,
+        reader,
+        content,
+        ..
+    } = &Fixture::new();
+    reader.write_file("notes.txt", "first\n");
+    sync_all(&[reader, author]);
+    let update = generate_bytes(2, SIZE);
+    author.write_file("notes.txt", "second\n");
+    author.write_file("b.jpg", &update);
+    sync_all(&[author, reader]);
+    let read_inode = |path: PathBuf| path.metadata().unwrap().ino();
+    let inode = read_inode(reader.directory.join("b.jpg"));
+    assert!((list_plain_files(reader).into_iter()).any(|path| read_inode(path) == inode));
+    if count_links(reader, "b.jpg") == 2 {
+        // This file system records no reads.
+        return;
+    }
+    reader.write_file("saved", &content[1..]);
+    fs::rename(
+        reader.directory.join("saved"),
+        reader.directory.join("b.jpg"),
+    )
+    .unwrap();
+    reader.run(&["sync"]);
+    author.run(&["sync"]);
+    let contents = Vec::from_iter(author.read_files().into_values());
+    assert!(contents.contains(&update) && contents.contains(&content[1..].to_vec()));
+}
+
 #[test]
 fn equal_files_are_independent() {
     let Fixture { author, reader, .. } = &Fixture::new();

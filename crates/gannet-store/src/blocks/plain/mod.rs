@@ -48,15 +48,6 @@ pub trait PlainFileHooks: Debug + Send + Sync {
     fn is_relay(&self, repository: &RepositoryId, remote: &PeerKey) -> bool;
 }
 
-/// What [`BlockStore::read_plain_file`] found.
-#[derive(Default)]
-struct Examination {
-    /// The blocks that the file no longer gives.
-    lost_ids: Vec<BlockId>,
-    /// Whether the file has another name, through which a program may have written it.
-    is_linked: bool,
-}
-
 impl BlockStore {
     /// Returns the directory of the plain files of `repository`.
     pub fn get_plain_directory(&self, repository: &RepositoryId) -> PathBuf {
@@ -121,29 +112,22 @@ impl BlockStore {
         }
         let writer = self.create_writer(repository);
         for root in roots {
-            let examination = self.read_plain_file(repository, root, |block| writer.put(block))?;
-            self.record_plain_losses(repository, root, &examination)?;
+            self.read_plain_file(repository, root, |block| writer.put(block))?;
         }
         writer.flush()?;
         self.drop_plain_files(repository, roots)
     }
 
-    /// Reads the plain file of `root`, and drops the blocks that it no longer gives. Returns those that are lost to damage.
+    /// Reads the plain file of `root`, and evicts that root unless the file gives all its blocks.
     pub fn check_plain_file(
         &self,
         repository: &RepositoryId,
         root: &BlockId,
-    ) -> Result<Vec<BlockId>, StoreError> {
-        let examination = self.read_plain_file(repository, root, |_| Ok(()))?;
-        self.record_plain_losses(repository, root, &examination)?;
-        if examination.is_linked && !examination.lost_ids.is_empty() {
-            self.drop_plain_files(repository, &[*root])?;
-            return Ok(Vec::new());
-        }
-        Ok(examination.lost_ids)
+    ) -> Result<(), StoreError> {
+        self.read_plain_file(repository, root, |_| Ok(()))
     }
 
-    /// Applies [`Self::check_plain_file`] to every plain file, and adds the results to `report`.
+    /// Applies [`Self::check_plain_file`] to every plain file, and counts their blocks in `report`.
     pub(super) fn check_plain_files(&self, report: &mut ScrubReport) -> Result<(), StoreError> {
         for repository in self.list_repositories()? {
             for root in self.list_plain_roots(&repository)? {
@@ -151,8 +135,7 @@ impl BlockStore {
                     report.checked.block_count += 1;
                     report.checked.byte_count += length;
                 }
-                let damaged = self.check_plain_file(&repository, &root)?;
-                (report.damaged_blocks).extend(damaged.into_iter().map(|id| (repository, id)));
+                self.check_plain_file(&repository, &root)?;
             }
             self.remove_unused_plain_files(&repository)?;
         }
@@ -311,13 +294,14 @@ impl BlockStore {
         }
     }
 
-    /// Calls `visit` with each block that the plain file of `root` still gives.
+    /// Calls `visit` with each block that the plain file of `root` still gives, and evicts `root` if it lacks any.
+    /// That is no damage: a program may have written the file, and a relay holds the content.
     fn read_plain_file(
         &self,
         repository: &RepositoryId,
         root: &BlockId,
         visit: impl Fn(&VerifiedBlock) -> Result<(), StoreError>,
-    ) -> Result<Examination, StoreError> {
+    ) -> Result<(), StoreError> {
         let (parts, mut lost_ids) = (self.list_plain_parts(repository, root)?, Vec::new());
         let file = self.open_plain_file(repository, root)?;
         for (part, length) in parts {
@@ -326,30 +310,18 @@ impl BlockStore {
                 None => lost_ids.push(part.id),
             }
         }
-        let metadata = vfs::metadata(self.get_plain_path(repository, root));
-        Ok(Examination {
-            lost_ids,
-            is_linked: metadata.is_ok_and(|metadata| metadata.link_count > 1),
-        })
-    }
-
-    /// An edit of the working file evicts its earlier version. Any other loss is damage, which the next sync repairs.
-    fn record_plain_losses(
-        &self,
-        repository: &RepositoryId,
-        root: &BlockId,
-        examination: &Examination,
-    ) -> Result<(), StoreError> {
-        if examination.lost_ids.is_empty() {
+        if lost_ids.is_empty() {
             return Ok(());
-        } else if examination.is_linked {
-            return self.forget_roots(repository, &[*root]);
         }
+        self.forget_roots(repository, &[*root])?;
+        let metadata = vfs::metadata(self.get_plain_path(repository, root));
+        if metadata.is_ok_and(|metadata| metadata.link_count > 1) {
+            return self.drop_plain_files(repository, &[*root]);
+        }
+        // The rest of a download that power loss has torn need not be fetched again.
         self.get_index().write(|connection| {
-            for id in &examination.lost_ids {
-                rows::set_length(connection, repository, id, None)?;
-            }
-            index::record_loss(connection, repository)
+            (lost_ids.iter())
+                .try_for_each(|id| rows::set_length(connection, repository, id, None).map(drop))
         })
     }
 

@@ -192,3 +192,30 @@ All three goals are missed, and the wrong guess was that reading and encoding do
 
 Leads, none tried: handle a coalesced message of up to 48 datagrams as one unit from the socket to the flow; compute the flow's estimates once per transmission; cache runs of segments instead of single ones;
 send an update from the notice without a session step; skip the job that lists wants when a relay grants a repository that has none; and use fewer network threads at low load, so that their timers coincide.
+
+## Wake-ups and system calls
+
+The storm of `tenfold-storm.toml` with 900 daemons in 30 s, 600 repositories, smaller photographs and 2 relay cores. The builds of a row ran at the same time.
+A reconnect moves 0.6 MB and gets 37 updates. It takes 154 `sendmsg`, 81 `recvmmsg`, 171 `epoll_wait`, 127 `pwrite`, 107 `pread` and 142 context switches.
+
+| Change | CPU ms per reconnect | Kept |
+|---|---|---|
+| A wake-up polls only the branch of the connection that it concerns | 18.3 to 17.8, on shared cores | Yes |
+| A thread that slept for under 0.3 or 0.9 ms then wakes at most once a millisecond | 18.2 to 17.7 and 17.8 on shared cores; 24.1 to 22.2 and 22.3 on idle ones | No |
+| glibc with huge pages and 64 MiB of padding | 17.8 to 16.4; 24.1 to 22.9 on idle cores; 12% more memory | No. It needs `GLIBC_TUNABLES`. |
+| The same for content, in s per GB | Uploads 4.2, 4.4 to 3.8, 4.3; downloads 3.9, 3.5 to 3.5, 3.5 | No |
+
+Fewer wake-ups cost each request up to 1 ms, and save time only while there is plenty: **a saturated core takes 10 to 11 ms per reconnect** without photographs, since it hardly sleeps and its caches stay warm.
+
+The wrong guess for content was system calls. With 64 flows, a GB of downloads takes 48,000 `sendmsg` of 17 packets each, and a GB of uploads 15,000 `sendmsg` and 4,800 `recvmmsg`.
+
+| Part, % | 64 downloads at 3.6 s per GB | 64 uploads at 4.7 s per GB |
+|---|---|---|
+| AES-GCM and BLAKE3 | 13 | 16 |
+| Socket calls | 14 | 8 |
+| Reading or writing the blocks, without hashing | 7 | 9 |
+| Copies in user space: four of each byte down, five up | 19 | 13 |
+| `malloc` and `free` | 5 | 13 |
+| Per-packet state, the block engine, tasks and handshakes | 42 | 41 |
+
+The first three rows alone are 1.2 and 1.5 s per GB, which is the goal. Without any copy or allocation it would be 2.7 and 3.5, so that redesign was not built. Only larger datagrams would divide the last row.

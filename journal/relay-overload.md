@@ -68,6 +68,37 @@ Two failures shaped it:
 
 The link carries 90 to 92% of its capacity under the limit. Untested: sites with the field profiles' bursty losses in a whole storm, for which only a unit test shows that a false trigger costs one trial of 3 s.
 
+## Measuring the link
+
+Traces of the controller on an emulated link that carries 23.5 MB/s of streams, with a loaded machine. Each row includes those above it.
+
+| Samples | What they read while the link overflows | `full-link`: pulls at p99, ms; content, MB/s |
+|---|---|---|
+| The contiguous acknowledged offset, and the bytes sent again | 6 to 40 MB/s, since the offset stalls at a loss and then jumps. The capacity came out as 15 to 29. | 366, 533; 19–20. Earlier up to 6,242. |
+| The bytes in acknowledged packets, and the trial waits for the backlog | 22 to 24 MB/s | 100; 20, in one run |
+| The bytes in lost packets | Retransmissions had shown 60% loss for seconds after the link was free | 390 to 726 in five runs; 19 |
+| **A probe above the capacity cannot lower it** | Under the limit an overflow delivers only 19 to 21 MB/s. The second measurement therefore disagreed, a third overflow followed, and the limit ended at 75% of the link. | 112, 120; 21 |
+
+The wrong guess was that the backlog was the only cause.
+**One case still misses:** with 500 downloads that start in the same instant, pulls take 95 ms at the median and 2.4 s at p99 on an idle machine, before the last row. On a loaded one the median was 1.7 s, and the trial failed.
+The limit covers new bytes only, and the relay sent 43 MB/s for 17 of content there.
+
+## Admission on the cores
+
+At 1.5 times its capacity a relay took 16 s for a push, and three busy repositories delayed the syncs of others by 0.4 to 1.7 s. There were four causes.
+
+| Cause | Change | Gain by itself, on one core of a loaded machine |
+|---|---|---|
+| Updates got one turn in eight, but only to start. Half of the relay's time followed in the transport's tasks, on 3,000 accounts that ranked with a new sync. | Background turns get an eighth of the charged time. An update is taken to cost what its account used since the previous one. | A sync beside busy repositories: 149 to 19 ms at the median, 2,190 to 119 at p99 |
+| A push takes several round trips, in which the same connection's pull lowered its rank | While 64 accounts wait, a pull above 200 kB follows the push and then a background turn | At 96 reconnects a second, an office's push at p99: 1,804 to 272 ms. That pair also has the row above, and the first run had a false limit on its link. |
+| A refusal right after the handshake delayed a push by up to 30 s | An overloaded thread takes the push, and refuses the pull | None at 130 a second, where few are refused. With the next row, at 190 a second, the median push of the last interval took 2.1 s, against 10.7 s at 165 a second. |
+| Pushes ranked equally with the later stages of small syncs | Until the push is acknowledged, time counts a sixteenth | At 130 a second, the median push of the last interval: 1,884 to 716 ms, against 570 without load |
+
+**The price is goodput in deep overload.** At 190 a second the last interval completed 16 syncs a second, against 43 at 165 a second with refusals after the handshake, because pushes and retries then take the whole core.
+The slowest syncs ended no later: 43 against 51 s at p99. Unpushed work exists on one device only, so pushes go first.
+
+Not built: refusing each long pull at once, which would starve catch-ups beside any 500 downloads; and deferring the small repositories of a long pull too, which might save a tenth.
+
 ## Memory
 
 Requests are scaled so that their sum fits 1/32 of the budget, and each uploader still gets one block. A strict budget was rejected on paper: a few thousand slow

@@ -33,6 +33,20 @@ link for narrow and pinged late. It is now saved after 0.5 s, or 20 µs per conn
 
 A relay and a mirror of 0.4.0 and of this build, in each order, copied 50 repositories and a later file across a restart.
 
+## 140,000 daemons
+
+After SIGKILL the last returned in 74 s. Four changes brought that to 30 s on 8 cores, with half back in 11 s. They were not measured apart.
+
+| Cause | Change |
+|---|---|
+| Each request for the metrics visited every link seven times under the block engine's lock, and the generator made up to 10 a second | The totals visit no link |
+| Resets left at 17,500 a second, and the cores took 6,500. The rest were ignored or refused. | Resets pause while the first thread is congested or half of the handshakes' limit is used |
+| 2,048 handshakes at once are 6,800 a second at 300 ms | The limit is a 32nd of the connections |
+| A device whose first flight was ignored waited for up to 25 s | It repeats the flight about every 2 s |
+
+The relay took 139 CPU s, which is 17 s on 8 cores. A profile of 7,000 reconnects on one core has 0.55 ms each, of which the handshake is 40%. Ten seconds therefore need about 16 cores, or a resumption without key agreement.
+1,021 daemons were still refused, and probably were the last. An overloaded thread has since stopped refusing a sync that has nothing to pull; that was not measured at this size.
+
 ## What remains
 
 - The mirror reads a checkpoint and a summary per repository, each in a transaction of its own, before its first flight. If that takes over 2 s, the relay takes the followed one for unreachable and answers without it, as 0.4.0 did.

@@ -197,7 +197,20 @@ impl Installer<'_> {
                 Ok(None)
             )
         });
-        Ok(current.has_content(new) || is_edited_after_rename && has_left_source)
+        Ok(current.has_content(new)
+            || is_edited_after_rename && has_left_source
+            || new.is_none() && staged.is_present && self.is_recreated(&entry.path, &slot)?)
+    }
+
+    /// Returns whether the recorded file of `path` is in `slot`, and another one has its name. Their content may be equal.
+    fn is_recreated(&self, path: &TreePath, slot: &str) -> Result<bool> {
+        let record = self.workdir.state.get_record(path)?;
+        let current = DirectoryCache::new(&self.workdir.root).get_node(path);
+        Ok(matches!(
+            (record, self.staging.get_node(slot), current),
+            (Some(record), Ok(Some(Node::File(staged))), Ok(Some(Node::File(current))))
+                if staged.inode == record.stat.inode && current.inode != staged.inode
+        ))
     }
 
     /// Returns whether the slot of `entry`, which has neither of its versions, is what power loss left of the staged file.

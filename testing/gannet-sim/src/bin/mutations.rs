@@ -197,6 +197,12 @@ const MUTATIONS: &[Mutation] = &[
         ["&& !self.workdir.get_semantics().defers_cache_flush", ""],
     ),
     run_scenarios!(
+        "sim14-7",
+        "scenarios: take a recreated part for the removed one",
+        "gannet-workdir/src/install/recovery.rs",
+        ["current.inode != staged.inode", "current.inode == 0"],
+    ),
+    run_scenarios!(
         "sim13-2",
         "scenarios: suspend one part of a set",
         "gannet-workdir/src/durability.rs",

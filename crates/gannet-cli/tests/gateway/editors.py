@@ -94,6 +94,48 @@ class EditorTest(CampTest):
         self.assertEqual(a.put("nests.gpkg", add_nests(BASE, "a")), "committed")
         self.assertEqual(list_names(a.get("nests.gpkg")), sorted([*list_names(BASE), *names, "laptop", "a"]))
 
+    def test_upload_from_a_released_base_loses_nothing(self):
+        a, b = self.start_tablets(2)
+        for count in range(3):
+            self.edit_in_office({"nests.gpkg": create_geopackage([random.Random(count).randbytes(60_000).hex(), "office"])})
+        self.office.run("retention", "set", "--versions", "0")
+        self.converge()
+        self.laptop.run("release", "approve", "--all")
+        self.assertIn(b"released", self.laptop.run("cat", "nests.gpkg", "--at", self.read_history()[-1]["id"], expected=(1,)).stderr)
+        b.get("nests.gpkg")
+        self.assertEqual([a.put("nests.gpkg", add_nests(BASE, "a")), b.put("nests.gpkg", add_nests(BASE, "b"))], ["committed", "renamed"])
+        self.assertEqual(self.list_conflicts(), ["nests.gpkg"])
+        names = {name for path in self.office.get_tree() for name in list_names((self.office.directory / path).read_bytes())}
+        self.assertLessEqual({"office", "a", "b"}, names)
+
+    def test_base_outlasts_a_time_as_reader(self):
+        (a,) = self.start_tablets(1)
+        edited = add_nests(BASE, "a1")
+        self.office.run("member", "role", "laptop", "reader")
+        self.edit_in_office({"nests.gpkg": add_nests(BASE, "office")})
+        self.assertEqual(a.request("PUT", "nests.gpkg", edited).status, 403)
+        self.office.run("member", "role", "laptop", "writer")
+        self.edit_in_office({})
+        self.assertEqual(a.put("nests.gpkg", edited), "committed")
+        self.check_nests("office", "a1")
+
+    def test_upload_that_a_removal_excluded_is_shared_after_the_laptop_returns(self):
+        (a,) = self.start_tablets(1)
+        self.office.run("member", "remove", "laptop")
+        edited = add_nests(BASE, "a1")
+        self.relay.stop()
+        self.assertEqual(a.put("nests.gpkg", edited), "committed")
+        driver.kill(self.daemon)
+        self.relay.start()
+        self.office.run("member", "add", self.laptop.key, "--name", "laptop")
+        self.edit_in_office({"nests.gpkg": add_nests(BASE, "office")})
+        self.start_daemon()
+        self.assertEqual(a.put("nests.gpkg", add_nests(edited, "a2")), "committed")
+        self.converge()
+        names = [name for path in self.office.get_tree() for name in list_names((self.office.directory / path).read_bytes())]
+        self.assertLessEqual({"office", "a1", "a2"}, set(names))
+        self.assertTrue(names.count("a1") == 1 or self.list_conflicts(), names)
+
     def test_second_copy_and_intermediate_copy_lose_nothing(self):
         (a,) = self.start_tablets(1)
         intermediate = add_nests(BASE, "a1")

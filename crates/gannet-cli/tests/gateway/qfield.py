@@ -4,7 +4,7 @@ The client follows `QfWebdavConnection` of QField (commit 1dfa8825) and the QtWe
 A download replaces every file. An upload sends each file whose time differs from the listed one, with no condition or lock,
 and then gives each file that it tried the time of a second listing, whether or not that file arrived.
 
-    qfield.py [--seeds FIRST LAST] [--steps COUNT] [--release-office] [--trace PREFIX]
+    qfield.py [--seeds FIRST LAST] [--steps COUNT] [--release-office] [--trace PREFIX] [TEST...]
 """
 
 import argparse
@@ -72,6 +72,48 @@ class QFieldTest(CampTest):
             with self.subTest(seed=seed):
                 self.run_season(random.Random(seed), has_corrections=seed % 2 == 1)
             self.doCleanups()
+
+    def test_copied_id_names_its_feature_or_is_a_conflict(self):
+        for seed in range(OPTIONS.seeds[0], OPTIONS.seeds[1] + 1):
+            with self.subTest(seed=seed):
+                self.run_copied_id(random.Random(seed))
+            self.doCleanups()
+
+    def run_copied_id(self, rng):
+        """One tablet names one photograph after an id that it sees, since the first question would hide further faults."""
+        self.expected, self.photographs = {"old": "new"}, {}
+        self.create_camp({DATABASE: create_geopackage(self.expected)})
+        tablets = [Tablet(self.pair(name)) for name in ("ta", "tb", "tc")]
+        for tablet in tablets:
+            tablet.download()
+        copy_step, copied = rng.randrange(4, 14), None
+        for step in range(18):
+            tablet = rng.choice(tablets)
+            if step == copy_step:
+                fid, name, _ = read_nests(tablet.files[DATABASE])[-rng.choice([1, 1, 2]) :][0]
+                tablet.write(f"DCIM/nest_{fid}.jpg", name.encode())
+                copied = (fid, name)
+            match rng.choices(["edit", "upload", "download", "office", "sync"], [4, 5, 3, 1, 2])[0]:
+                case "edit":
+                    self.edit_files(rng, tablet.client.user, tablet.files[DATABASE], tablet.write, False)
+                case "upload":
+                    tablet.upload(rng)
+                case "download":
+                    tablet.download(lambda: not tablet.has_unsent_edit and rng.random() < 0.8)
+                case "office":
+                    self.edit_files(rng, "of", (self.office.directory / DATABASE).read_bytes(), self.office.write, False)
+                    self.office.run("commit")
+                case "sync":
+                    self.converge()
+        for tablet in tablets:
+            tablet.upload(rng)
+        self.converge()
+        has_conflict = bool(self.office.get_json("conflicts")["conflicts"])
+        print(f"copied {copied}, conflict: {has_conflict}", file=sys.stderr)
+        if not has_conflict:
+            rows = read_nests((self.office.directory / DATABASE).read_bytes())
+            self.assertEqual(sorted(name for _, name, _ in rows), sorted(self.expected))
+            self.assertIn(copied, [row[:2] for row in rows])
 
     def run_season(self, rng, has_corrections):
         """Only a feature's author corrects or deletes it, so no two edits contradict each other."""
@@ -170,7 +212,7 @@ if __name__ == "__main__":
     parser.add_argument(
         "--trace", metavar="PREFIX", help="print the features with this prefix on the tablet and the laptop after each step"
     )
-    parser.parse_args(namespace=OPTIONS)
+    _, test_names = parser.parse_known_args(namespace=OPTIONS)
     if OPTIONS.release_office:
         QFieldTest.office_program = pathlib.Path(os.environ["GANNET_0_4_0"])
-    unittest.main(argv=sys.argv[:1])
+    unittest.main(argv=sys.argv[:1] + test_names)

@@ -2,8 +2,10 @@
 
 import os
 import random
+import sqlite3
 import struct
 import unittest
+from contextlib import closing
 
 import driver
 
@@ -67,9 +69,33 @@ class EditorTest(CampTest):
     def test_download_does_not_prove_the_base(self):
         (a,) = self.start_tablets(1)
         self.edit_in_office({"nests.gpkg": add_nests(BASE, "office")})
-        a.get("nests.gpkg")
-        self.assertEqual(a.put("nests.gpkg", add_nests(BASE, "a1")), "committed")
+        tag = a.request("GET", "nests.gpkg").headers["ETag"]
+        self.assertEqual(a.put("nests.gpkg", add_nests(BASE, "a1"), If_Match=tag), "committed")
         self.check_nests("office", "a1")
+
+    def test_history_supplies_a_base_that_was_not_stored(self):
+        (a,) = self.start_tablets(1)
+        driver.kill(self.daemon)
+        # The write before the commit succeeds, and the one after it fails, as if the daemon had been killed between them.
+        (state_path,) = self.laptop.home.glob("repositories/*.editors/*/state.sqlite")
+        with closing(sqlite3.connect(state_path)) as state:
+            state.executescript(
+                """CREATE TABLE writes (path TEXT);
+                CREATE TRIGGER fault AFTER INSERT ON bases BEGIN
+                    SELECT raise(ABORT, 'fault') FROM writes; INSERT INTO writes VALUES (new.path);
+                END"""
+            )
+            self.start_daemon()
+            edited = add_nests(BASE, "a1")
+            a.put("nests.gpkg", edited)
+            driver.kill(self.daemon)
+            self.assertIn("cannot finish a committed upload", (self.root / "daemon.log").read_text())
+            state.execute("DROP TRIGGER fault")
+        self.start_daemon()
+        self.edit_in_office({"nests.gpkg": add_nests(self.read_office_file(), "office")})
+        a.put("nest_3.jpg", b"photograph")
+        a.put("nests.gpkg", add_nests(edited, "a2"))
+        self.check_nests("a1", "a2", "office")
 
     def test_large_database_is_compared_by_pages(self):
         rows = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 130) SELECT i, zeroblob(1 << 20) FROM n"

@@ -60,6 +60,8 @@ impl Editor {
             .chain(current.iter().filter(|_| bases.0.is_empty())))
         .find(|base| (upload.base_digest).is_some_and(|prefix| base.digest.starts_with(&prefix)));
         let has_rows = self.manage_files().is_merged_automatically(&tree, path)?;
+        // A mount states its newest download, although a program may have edited cached pages of an older one.
+        let stated = stated.filter(|_| !has_rows || bases.0.is_empty());
         // A user can undo an uploaded edit, but a table with the bytes of an earlier one is a repeated upload.
         if let Some(index) = bases.find_digest(&upload.digest)
             && stated.is_none()
@@ -72,12 +74,14 @@ impl Editor {
         {
             return Err(EditorError::Purged { path: path.clone() });
         }
-        if let Some(base) = stated {
+        if let Some(base) = stated.filter(|base| bases.0.first() != Some(base)) {
             return Ok(UploadOrigin::Edit(base.clone()));
         }
         if !bases.0.is_empty() {
             let origin = self.compare_with_bases(&tree, upload, (bases, has_rows), purged)?;
-            return Ok(origin.map_or(UploadOrigin::Unknown, UploadOrigin::Edit));
+            return Ok(
+                (origin.or(stated.cloned())).map_or(UploadOrigin::Unknown, UploadOrigin::Edit)
+            );
         }
         if current.is_none() {
             return Ok(UploadOrigin::New);

@@ -52,7 +52,7 @@ A log of the last 256 updates of the records covers a file that is adopted witho
 
 ## What stands in the way
 
-- **The block engine lists all wants again at each refresh,** with three queries per want. That is 82% of a daemon's 0.17 s beside 50,000 waiting files, and 72% of the sync's 0.30 s. It needs a count of changes to the wants, so that `restart_wants` can be skipped.
+- **The block engine** listed all wants again at each refresh, which was 82% of a save beside 50,000 waiting files. [It now does so only beside a neighbour or a 0.4.0 relay](short-windows.md#waiting-files).
 - **Merged files.** A new process, and any save or update of a merged file, reads each view's JSON and the whole file of outcomes. Both belong in a table that the feed updates by path.
 - **Custody is no consumer yet.** `Authorship` is still read once per process, by `evict`, `compact` and a checkout that replaces a compacted file. A purge still lists all versions.
 - **Still linear in the waiting files:** a received deletion, which may be half of a rename; any change while some selected file does not fit on the disk; the status of a bare repository; and a full commit's `refill_blocks`, in the records.

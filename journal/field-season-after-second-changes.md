@@ -51,4 +51,4 @@ The same command, without LTO and with a longer timeout. The earlier commit was 
 | 4703 | Yes (1.4%) | 0 | 44% | 1.62; 16.6 | 3.20 |
 
 **The media regression remains,** so `ac10de74` did not end it. Two clean runs of seed 4703 do not show that the violations are fixed, since their cause is unknown.
-The relay's limit on requested uploads (`e649c367`) is the first commit to bisect.
+The relay's limit on requested uploads (`e649c367`) was [the cause](incoming-limit.md).

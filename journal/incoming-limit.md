@@ -29,6 +29,8 @@ The same command with seed 4701, for 45 s, without recordings and large checkout
 The wrong guess was that the median suffices. A stall of the emulator or the relay makes most sites lose packets in two samples, so a false alarm must also be cheap.
 In the second row, thin links that connected under the limit still spent it on their first windows. No run had a false alarm after the third change, so its gain by itself is not measured.
 
-`full-incoming-link.toml` still finds a link that is full. On that machine, pushes took 69 ms at the median and uploads moved 19 MB/s, against 54 ms and 20 MB/s in the better of two runs before.
+On 32 idle cores, the whole command then gave 1.19 floors with seed 4701 and 1.22 with seed 4703, with valid timings and no violation.
+
+`full-incoming-link.toml` still finds a link that is full. On the overloaded machine, pushes took 69 ms at the median and uploads moved 19 MB/s, against 54 ms and 20 MB/s in the better of two runs before.
 
 A recording that was missing after verification, in one run with the regression, was probably still waiting for the relay's requests. Its logs were not kept.

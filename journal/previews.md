@@ -29,5 +29,5 @@ Their commit took 2.8 CPU s, against 0.3 with release 0.4.0, in one run.
 
 ## What remains
 
-- The page shows no previews. HEIC, raw files and videos get none.
+- HEIC, raw files and videos get none.
 - A JPEG without a preview that has only one block arrives whole in class 3. A test failed in a third of its runs for that reason.

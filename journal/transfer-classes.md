@@ -74,6 +74,4 @@ Starlink's work time shows no gain, and its media time is longer. Neither cause 
 
 ## What remains
 
-- Repeat the runs of the camps on an idle host. On VSAT, half the devices of seed 77 still miss the target. Devices of a site do not yield their shared uplink to each other's documents.
-- With the change feed, a sync beside 50,000 waiting files takes 0.3 CPU s, down from 2.8. Of that, 0.22 s list every want again after each refresh, with three queries each.
-- Files under 1 KiB compressed, and many small commits, still travel inside operations and cannot be overtaken.
+[A later measurement](short-windows.md) has every goal and the causes of the misses. Files under 1 KiB compressed, and many small commits, still travel inside operations and cannot be overtaken.

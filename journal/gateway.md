@@ -38,6 +38,8 @@ Wrong guesses, each found by a test:
 - **Requests arrive in order.** An abandoned `PUT` that completes after the client's next one is an edit that deletes the newer rows. It is refused by its start time.
 - **A shapefile's headers show a torn set.** A longer `.shp` beside the old `.shx` passed that check. The offset table's end is now compared when only one of the two is new.
 
+On the final code, 36 new seeds of 150 steps lost no feature. In 33 every feature was in the one file, once. In 3 of the 18 with corrections and deletions, a tablet's upload was in doubt and got a new name.
+
 The digest of an upload is stored before its commit, and the history supplies the version after a crash. Random kills never hit that interval in 12 seeds, so a trigger in the client's database tests it.
 
 ## Copied feature ids

@@ -1,5 +1,13 @@
 //! The fixed subset of seeds that CI runs.
 
+/// The cases that both simulations of content must exercise.
+const TRANSFER_CASES: [&str; 4] = [
+    "sync: a preview preceded its file",
+    "sync: at a site",
+    "sync: ended with a hold",
+    "sync: with release 0.4.0",
+];
+
 #[test]
 fn seeds_keep_every_promise_and_exercise_every_case() {
     let counters = gannet_sim::run_seeds(0..600, gannet_sim::run_seed)
@@ -44,11 +52,10 @@ fn custody_seeds_lose_no_version_and_report_nothing_falsely_as_held() {
         "removed device destroyed",
         "sync: dishonest relay",
         "check: the relay has the reported work",
-        "sync: a preview preceded its file",
-        "sync: at a site",
-        "sync: ended with a hold",
-        "sync: with release 0.4.0",
-    ] {
+    ]
+    .into_iter()
+    .chain(TRANSFER_CASES)
+    {
         assert!(
             counters.iter().any(|(name, _)| name == expected),
             "no seed exercises {expected:?}"
@@ -77,11 +84,10 @@ fn theft_seeds_lose_no_version() {
         "replacement: own version",
         "sync: removal withheld",
         "check: a new member fetched held files",
-        "sync: a preview preceded its file",
-        "sync: at a site",
-        "sync: ended with a hold",
-        "sync: with release 0.4.0",
-    ] {
+    ]
+    .into_iter()
+    .chain(TRANSFER_CASES)
+    {
         assert!(
             counters.iter().any(|(name, _)| name == expected),
             "no seed exercises {expected:?}"

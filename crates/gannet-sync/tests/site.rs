@@ -489,27 +489,3 @@ fn offers_wait_for_the_leader_and_for_no_other_follower() {
         assert_eq!(site.poll_plan(relay).defers_offers, expected);
     }
 }
-
-#[test]
-fn local_media_waits_for_the_first_exchange_for_a_bounded_time() {
-    for (time_ms, is_finished, expected) in [
-        (1599, false, true),
-        (1600, false, false),
-        (300, true, false),
-    ] {
-        let mut site = Scheduler::new(LOCAL_KEY);
-        let relay = add_relay(&mut site);
-        poll_at(&mut site, relay, time_ms);
-        site.take_wakeups();
-        if is_finished {
-            site.finish_exchange(relay, &REPOSITORY, ExchangeResult::Complete);
-            site.request_exchanges(relay, [REPOSITORY], Cause::Announcement);
-        }
-        assert_eq!(site.take_wakeups().has_roots, is_finished);
-        assert_eq!(
-            site.poll_roots().pauses_local_media,
-            expected,
-            "at {time_ms} ms"
-        );
-    }
-}

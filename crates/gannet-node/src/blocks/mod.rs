@@ -190,13 +190,6 @@ impl BlockService {
 }
 
 impl UplinkGate {
-    /// Calls [`Engine::set_local_media_paused`].
-    pub fn set_local_media_paused(&self, is_paused: bool) {
-        if let Some(shared) = self.shared.upgrade() {
-            shared.update(|state| state.engine.set_local_media_paused(is_paused));
-        }
-    }
-
     /// Applies `change`, which is [`Engine::grant_uplink`] or [`Engine::revoke_uplink`], to each of `roots`.
     pub fn update_roots(
         &self,

@@ -188,12 +188,6 @@ impl Engine {
         self.apply_effects();
     }
 
-    /// Stops or resumes the requests to devices for media and later classes.
-    pub fn set_local_media_paused(&mut self, is_paused: bool) {
-        self.shared.scheduler.set_local_media_paused(is_paused);
-        self.apply_effects();
-    }
-
     /// Prefers a link to every relay, because it does not cross the uplink.
     pub fn mark_neighbor(&mut self, id: LinkId) {
         self.update_link(id, |_, shared| shared.scheduler.mark_neighbor(id));

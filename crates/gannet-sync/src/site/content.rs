@@ -13,7 +13,6 @@ use super::{
     Scheduler,
     message::{MOVES_CONTENT, MOVES_OPERATIONS},
     neighbors::compute_download_rank,
-    scheduler::Remote,
     timing::{MESSAGE_DELAY, SEGMENT_ALLOWANCE_BYTES},
 };
 use crate::blocks::UplinkEvent;
@@ -28,8 +27,6 @@ pub struct RootPlan {
     pub grants: Vec<(RepositoryId, BlockId)>,
     /// The roots for [`crate::blocks::Engine::revoke_uplink`].
     pub revocations: Vec<(RepositoryId, BlockId)>,
-    /// The value for [`crate::blocks::Engine::set_local_media_paused`].
-    pub pauses_local_media: bool,
     /// When to poll again, unless [`super::Wakeups::has_roots`] is set earlier.
     pub timeout: Option<Duration>,
 }
@@ -89,8 +86,6 @@ impl Scheduler {
     /// Returns what changes now. Call it after [`Self::handle_root_event`].
     pub fn poll_roots(&mut self) -> RootPlan {
         let (mut plan, mut all_downloads) = (RootPlan::default(), take(&mut self.downloads));
-        plan.timeout = self.find_media_time();
-        plan.pauses_local_media = plan.timeout.is_some();
         all_downloads.retain(|_, downloads| downloads.is_active() || !downloads.needed.is_empty());
         for (repository, downloads) in &mut all_downloads {
             let was_active = downloads.is_active();
@@ -117,17 +112,6 @@ impl Scheduler {
         }
         self.downloads = all_downloads;
         plan
-    }
-
-    /// Returns until when no media is fetched from neighbors, if a reconnect's first exchanges are running.
-    /// A local network that has just returned has much media to copy, which would take the exchanges' queues and CPU.
-    fn find_media_time(&self) -> Option<Duration> {
-        let is_reconnecting = |relay: &&Remote| {
-            relay.is_relay() && (relay.active.iter()).any(|id| !relay.entries[id].has_synced)
-        };
-        let times = (self.remotes.values().filter(is_reconnecting))
-            .map(|relay| relay.start_time + relay.path.get_silence_timeout());
-        times.max().filter(|time| *time > self.now)
     }
 
     /// Returns when the needed roots may be requested, and whether a neighbor of a higher rank is downloading.

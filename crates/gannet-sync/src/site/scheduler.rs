@@ -261,14 +261,13 @@ impl Scheduler {
             return;
         };
         let entry = remote.entries.entry(*repository).or_default();
-        let (had_failed, is_first) = (entry.failure_count > 0, !entry.has_synced);
+        let had_failed = entry.failure_count > 0;
         entry.finish_exchange(result);
         if !entry.is_pending() {
             remote.active.remove(repository);
         }
         let (has_failed, is_relay) = (entry.failure_count > 0, remote.is_relay());
         self.wakeups.has_messages |= is_relay;
-        self.wakeups.has_roots |= is_relay && is_first;
         match had_failed == has_failed {
             true => self.wake_remotes(|kind| kind != RemoteKind::Neighbor),
             false => self.handle_remote_change(is_relay),

@@ -225,21 +225,3 @@ fn photograph_arrives_although_documents_keep_the_link_full() {
         .count();
     assert!((3..12).contains(&count), "{count}");
 }
-
-#[test]
-fn pause_of_local_media_stops_neither_documents_nor_a_relay() {
-    let (mut world, device, relay) = create_world(1);
-    let [neighbor] = world.add_devices();
-    world.set_local_media_paused(device, true);
-    let [local_media, document, relay_media] =
-        [(neighbor, Media), (neighbor, Document), (relay, Media)]
-            .map(|(holder, class)| add_file(&mut world, [holder, device], 1, class));
-    world.connect(device, neighbor, SHAPE);
-    world.connect(device, relay, SHAPE);
-    world.wait_for_file(device, &document);
-    world.wait_for_file(device, &relay_media);
-    world.run_for(30 * SECOND);
-    assert!(!world.is_complete(device, &local_media));
-    world.set_local_media_paused(device, false);
-    world.wait_for_file(device, &local_media);
-}

@@ -1,6 +1,6 @@
 //! Tells the block engine which roots it may request from a relay.
 
-use std::{mem::replace, sync::Arc};
+use std::sync::Arc;
 
 use gannet_sync::blocks::Engine;
 
@@ -9,7 +9,7 @@ use crate::blocks::UplinkGate;
 
 /// Runs until the block service is dropped.
 pub(super) async fn share_roots(service: Arc<SiteService>, mut gate: UplinkGate) {
-    let (mut timeout, mut pauses_local_media) = (None, false);
+    let mut timeout = None;
     let mut waits = WaitRecorder::new(&service, true);
     loop {
         let mut events = Vec::new();
@@ -26,9 +26,6 @@ pub(super) async fn share_roots(service: Arc<SiteService>, mut gate: UplinkGate)
         waits.record_decision(!plan.grants.is_empty(), is_waiting, plan.timeout);
         gate.update_roots(plan.revocations, Engine::revoke_uplink);
         gate.update_roots(plan.grants, Engine::grant_uplink);
-        if replace(&mut pauses_local_media, plan.pauses_local_media) != plan.pauses_local_media {
-            gate.set_local_media_paused(plan.pauses_local_media);
-        }
         timeout = plan.timeout;
     }
 }

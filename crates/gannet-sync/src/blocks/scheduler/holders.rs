@@ -285,7 +285,6 @@ impl Scheduler {
         if self.is_postponed(root, link)
             || self.awaits_stream(root, link)
             || self.is_uplink_withheld(root, link)
-            || (self.is_local_media_paused && !source.is_relay && !root.get_class().is_work())
             || self.is_replaced(root, link)
             || (source.ban_state.is_banned(self.now) && !self.is_sole_holder(root, link))
         {

@@ -57,8 +57,6 @@ pub(super) struct Scheduler {
     pub completed: BTreeSet<RepositoryId>,
     /// Present if the uplink is shared.
     pub uplink_events: Option<Vec<(RepositoryId, BlockId, UplinkEvent)>>,
-    /// Whether devices supply only the classes 0 to 2 for now.
-    is_local_media_paused: bool,
     sources: BTreeMap<LinkId, Source>,
     /// The sources whose operations have named roots of each repository.
     streamers: HashMap<RepositoryId, BTreeSet<LinkId>>,
@@ -248,7 +246,6 @@ impl Scheduler {
             failed_holders: BTreeSet::new(),
             completed: BTreeSet::new(),
             uplink_events: None,
-            is_local_media_paused: false,
             sources: BTreeMap::new(),
             streamers: HashMap::new(),
             repositories: BTreeMap::new(),

@@ -31,15 +31,6 @@ impl Scheduler {
         self.sources.values().any(|source| source.is_neighbor)
     }
 
-    /// Stops or resumes the requests to devices for the classes after 2.
-    pub fn set_local_media_paused(&mut self, is_paused: bool) {
-        if std::mem::replace(&mut self.is_local_media_paused, is_paused) && !is_paused {
-            for link in Vec::from_iter(self.sources.keys().copied()) {
-                self.wake_source_roots(link);
-            }
-        }
-    }
-
     /// Lets relays supply the root `key`, unless a neighbor's answer to a new query shows that it holds the root.
     pub fn grant_uplink(&mut self, key: BlockKey) {
         let Some(index) = self.find_root_with(key, UplinkPermit::Requested) else {

@@ -355,10 +355,6 @@ impl World {
         self.deliver(connection, side);
     }
 
-    pub fn set_local_media_paused(&mut self, node: usize, is_paused: bool) {
-        self.update(node, |engine| engine.set_local_media_paused(is_paused));
-    }
-
     pub fn set_upload_paused(&mut self, connection: usize, is_paused: bool) {
         self.update_end(connection, 1, |engine, link| {
             engine.set_upload_paused(link, is_paused)

@@ -230,7 +230,7 @@ fn find_acknowledgement(
         .get_ledger(repository_index)
         .get_archive()
         .get_repository();
-    if run.relay.is_remote() || std::env::var_os("AUTHOR_ACK").is_some() {
+    if run.relay.is_remote() {
         let is_held = content
             .root
             .map_or(Ok(true), |root| device.is_acknowledged(&repository, &root))?;

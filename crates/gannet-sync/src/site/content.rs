@@ -149,7 +149,6 @@ impl Scheduler {
         if downloads.is_alone
             || (path.is_fast()
                 && !self.has_formed()
-                && !super::follows_while_forming()
                 && byte_count <= path.get_direct_limit_bytes(self.count_neighbors() + 1) as u64)
         {
             return (

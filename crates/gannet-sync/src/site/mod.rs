@@ -23,4 +23,4 @@ mod waits;
 pub use content::RootPlan;
 pub use entry::{Cause, ExchangeResult};
 pub use scheduler::{Plan, RemoteId, RemoteKind, Scheduler, Wakeups};
-pub use timing::{HEARTBEAT_INTERVAL, Path, follows_while_forming};
+pub use timing::{HEARTBEAT_INTERVAL, Path};

@@ -149,10 +149,7 @@ impl Scheduler {
         match kind {
             RemoteKind::Relay => self.join_site(path),
             // The neighbors that one search finds connect together, so the first ends the wait for it.
-            RemoteKind::Neighbor => {
-                self.formation_deadline =
-                    self.now + CONNECTION_DELAY / if super::follows_while_forming() { 8 } else { 1 }
-            }
+            RemoteKind::Neighbor => self.formation_deadline = self.now + CONNECTION_DELAY,
         }
         self.last_id += 1;
         self.known_keys.insert(key);

@@ -63,9 +63,7 @@ impl Path {
 
     /// Returns how long a leader waits for its first exchanges with its neighbors.
     pub(super) fn get_levelling_timeout(self) -> Duration {
-        (self.round_trip / 2)
-            .min(2 * HEARTBEAT_INTERVAL)
-            .max(MESSAGE_DELAY)
+        (self.round_trip / 2).min(2 * HEARTBEAT_INTERVAL)
     }
 
     /// Returns how long a follower waits for a leader that neither reports activity nor delivers.
@@ -80,11 +78,4 @@ impl Path {
         let transfer_ms = byte_count.min(u32::MAX.into()) * 1000 / rate.max(1);
         self.get_silence_timeout() + self.round_trip + Duration::from_millis(transfer_ms)
     }
-}
-
-/// Whether a site that forms on a fast path follows its leader at once.
-pub fn follows_while_forming() -> bool {
-    static IS_SET: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var_os("GANNET_FOLLOW_WHILE_FORMING").is_some());
-    *IS_SET
 }

@@ -84,7 +84,7 @@ impl Scheduler {
             };
             self.choose_role(remote, repository, &request).err()
         });
-        let limit = remote.start_time + remote.path.round_trip.max(Duration::from_millis(100));
+        let limit = remote.start_time + remote.path.round_trip;
         Some(times.max()?.min(limit)).filter(|time| *time > self.now)
     }
 
@@ -167,9 +167,7 @@ impl Scheduler {
                 Role::Leader,
                 self.find_lead_time(remote, repository, request),
             ),
-            (Some(leader), true)
-                if request.exceeds_limit || self.has_formed() || super::follows_while_forming() =>
-            {
+            (Some(leader), true) if request.exceeds_limit || self.has_formed() => {
                 return Ok(follow_leader(leader.key));
             }
             (Some(_), true) => {
@@ -208,7 +206,7 @@ impl Scheduler {
     ) -> Option<Duration> {
         let (path, start_time) = (relay.path, relay.start_time);
         let handover_deadline = self.find_handover_deadline(relay, repository);
-        if path.is_fast() && (self.has_formed() || !super::follows_while_forming()) {
+        if path.is_fast() {
             return handover_deadline;
         }
         let formation_deadline = self.formation_deadline.min(start_time + path.round_trip);

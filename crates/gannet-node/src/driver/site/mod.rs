@@ -90,14 +90,9 @@ impl SiteService {
             round_trip,
             ..Path::default()
         };
-        self.update(|site| {
-            match path.is_fast()
-                && !site.has_formed()
-                && !gannet_sync::site::follows_while_forming()
-            {
-                true => site.count_neighbors(),
-                false => 0,
-            }
+        self.update(|site| match path.is_fast() && !site.has_formed() {
+            true => site.count_neighbors(),
+            false => 0,
         })
     }
 

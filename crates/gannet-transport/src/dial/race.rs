@@ -175,7 +175,7 @@ impl Race {
                     Event::Answered(answer) => self.handle_answer(answer)?,
                     Event::Unreachable(error) => return Err(error),
                 },
-                () = server.probe_request.notified() => self.probe_for_lost_flight(),
+                () = server.probe_request.notified() => self.probe_if_overdue(),
                 Some(()) = OptionFuture::from(tcp_time.map(sleep_until)) => self.start_waiting_tcp(),
                 Some(()) = OptionFuture::from(check_time.map(sleep_until)) => self.check_silent_streams(),
                 () = sleep_until(self.deadline), if has_deadline => {
@@ -189,10 +189,12 @@ impl Race {
         }
     }
 
-    /// Probes if a first flight is overdue, because a neighbor has shown that the link works.
-    fn probe_for_lost_flight(&mut self) {
+    /// Probes if the handshake is overdue, because a neighbor has shown that the link works.
+    /// After a connection over TCP no flight has left, and the next scheduled UDP probe may be 25 s away.
+    fn probe_if_overdue(&mut self) {
         let round_trip = self.plan.expectation.round_trip.unwrap_or_default();
-        if (self.flights.iter()).any(|flight| flight.start_time.elapsed() > 2 * round_trip) {
+        let flight_times = self.flights.iter().map(|flight| flight.start_time);
+        if flight_times.min().unwrap_or(self.start_time).elapsed() > 2 * round_trip {
             self.prober.add_udp_probe();
         }
     }
@@ -541,5 +543,34 @@ async fn monitor_udp(plan: RacePlan, monitor: udp::PathMonitor) {
     tokio::select! {
         _ = async { tokio::join!(monitor.detect_blocking(probe_tcp), report_throttling) } => {}
         _ = plan.observations.end.wait() => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{DialOptions, Dialer, Identity, Protocol, url::RemoteUrl};
+
+    #[tokio::test]
+    async fn probe_request_makes_a_handshake_without_a_flight_probe_udp() {
+        let silent_socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        silent_socket.set_nonblocking(true).unwrap();
+        let identity = Identity::from_seed(&[1; 32]);
+        let url = RemoteUrl::new(silent_socket.local_addr().unwrap(), identity.get_peer_key());
+        let options = DialOptions {
+            protocol: Protocol::Udp,
+            ..DialOptions::default()
+        };
+        let dialer = Dialer::new(&url, &identity, options, Default::default()).unwrap();
+        dialer.server.memory.lock().route = Some(Route::Tcp);
+        let _connection = dialer.connect(Duration::from_secs(60)).await.unwrap();
+
+        for _ in 0..20 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            dialer.server.probe_request.notify_waiters();
+        }
+        let sizes = std::iter::from_fn(|| silent_socket.recv(&mut [0; 2000]).ok());
+        let probe_count = sizes.filter(|size| *size == 1).count();
+        assert!(probe_count >= 10, "{probe_count} probes");
     }
 }

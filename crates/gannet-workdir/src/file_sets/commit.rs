@@ -61,22 +61,26 @@ impl Locked<'_> {
         }
         (scan.candidates).retain(|candidate| !deferred_paths.contains(&candidate.path));
         (scan.missing).retain(|(path, _)| !deferred_paths.contains(path));
+        let untracked = (scan.candidates.iter())
+            .filter(|part| part.record.is_none() && FileSet::find(&part.path).is_some());
+        let untracked_paths = HashSet::from_iter(untracked.map(|part| part.path.clone()));
         let changed = (scan.candidates.iter_mut())
             .filter_map(|part| Some((&part.path, part.record.as_mut()?)));
         let missing = scan
             .missing
             .iter_mut()
             .map(|(path, record)| (&*path, record));
-        self.complete_part_bases(changed.chain(missing))
+        self.complete_part_bases(changed.chain(missing), &untracked_paths)
     }
 
     /// Gives all of `files` that are parts of one set the same base, which an interrupted checkout may not have done.
     ///
     /// That is the newest base if each part has its content. Otherwise the user may have edited a mixture
-    /// of two versions, and the older base keeps the newer version whole, as a conflict.
+    /// of two versions, and the older base keeps the newer version whole, as a conflict. A part in `untracked_paths` has no base.
     fn complete_part_bases<'a>(
         &self,
         files: impl Iterator<Item = (&'a TreePath, &'a mut Record)>,
+        untracked_paths: &HashSet<TreePath>,
     ) -> Result<()> {
         let mut sets = BTreeMap::<_, Vec<_>>::new();
         for (path, record) in files {
@@ -106,6 +110,15 @@ impl Locked<'_> {
                         true => equal_indexes.push(index),
                         false => older_versions = Some(record.base.versions.clone()),
                     }
+                }
+            }
+            for path in set
+                .list_paths()
+                .iter()
+                .filter(|path| untracked_paths.contains(*path))
+            {
+                if (repository.find_version(&repository.get_tree()?, path, &newest)?).is_some() {
+                    older_versions = Some(Vec::new());
                 }
             }
             for (index, (_, record)) in parts.iter_mut().enumerate() {

@@ -102,25 +102,18 @@ impl Installer<'_> {
                 Ok((record.flatten()).or_else(|| entry.new.clone().map(invalidate_stat)))
             }));
         }
-        if outcomes.iter().all(Option::is_none) {
-            if let Some(entry) = withdrawn_index.map(|index| &entries[index]) {
-                self.recover_exchange(
-                    &entry.path,
-                    &entry.slot.to_string(),
-                    &[entry.old],
-                    destinations,
-                )?;
-            }
-            return Ok(outcomes);
-        }
-        let mut steps = Vec::new();
+        let (mut steps, mut has_effect) = (Vec::new(), outcomes.iter().any(Option::is_some));
         for (entry, outcome) in entries.iter().zip(&mut outcomes) {
             let new = entry.new.as_ref().map(Record::get_fingerprint);
-            if outcome.is_none()
+            if has_effect
+                && outcome.is_none()
                 && !(self.identify_file(&self.staging, &entry.slot.to_string(), &entry.path)?)
                     .has_content(new)
             {
                 *outcome = Some(Err(CheckoutError::MissingContent));
+                // The user may have saved the new set, whose other parts must then stay. The old records make that save a conflict.
+                let current = self.identify_destination(&entry.path)?;
+                has_effect = !current.is_present || current.has_content(entry.old);
             }
             let stat = FileStat::default().to_untrusted();
             let old = entry.old.map(|fingerprint| CleanFile { fingerprint, stat });
@@ -130,6 +123,13 @@ impl Installer<'_> {
                 old,
                 entry.new.clone(),
             ));
+        }
+        if !has_effect {
+            if let Some(entry) = withdrawn_index.map(|index| &entries[index]) {
+                let slot = entry.slot.to_string();
+                self.recover_exchange(&entry.path, &slot, &[entry.old], destinations)?;
+            }
+            return Ok(entries.iter().map(|_| None).collect());
         }
         let outcomes =
             self.run_group(&steps, (outcomes, withdrawn_index), destinations, i64::MIN)?;

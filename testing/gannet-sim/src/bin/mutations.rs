@@ -203,6 +203,12 @@ const MUTATIONS: &[Mutation] = &[
         ["current.inode != staged.inode", "current.inode == 0"],
     ),
     run_scenarios!(
+        "sim14-8",
+        "scenarios: give a base to a set with an untracked part",
+        "gannet-workdir/src/file_sets/commit.rs",
+        ["older_versions = Some(Vec::new());", ""],
+    ),
+    run_scenarios!(
         "sim13-2",
         "scenarios: suspend one part of a set",
         "gannet-workdir/src/durability.rs",
@@ -235,11 +241,11 @@ const MUTATIONS: &[Mutation] = &[
         ["|| record.base.source_path != entry.base.source_path", ""],
         VIOLATION,
     ),
-    simulate_directories(
-        "directories: leave the truncation of a database unflushed",
+    run_scenarios!(
+        "sim13-5",
+        "scenarios: leave the truncation of a database unflushed",
         "gannet-workdir/src/database/install.rs",
         ["self.file.sync_read_only()", "Ok(())"],
-        VIOLATION,
     ),
     simulate_directories(
         "directories: record a file without flushing it",
@@ -337,15 +343,17 @@ const MUTATIONS: &[Mutation] = &[
         ],
         KEY_REUSED,
     ),
-    simulate_directories(
-        "directories: give the plain name to the highest version",
-        NAMING,
-        [
-            "    if candidates.len() > 1 {",
-            "candidates = vec![live.len() - 1]; if false {",
-        ],
-        "live versions, more than devices",
-    ),
+    // Some seeds lose a record first.
+    Mutation {
+        name: "directories: give the plain name to the highest version",
+        path: NAMING,
+        original: "    if candidates.len() > 1 {",
+        replacement: "candidates = vec![live.len() - 1]; if false {",
+        checker: (
+            "run -q -p gannet-sim --bin gannet-sim -- --directories --count 400 --keep-going",
+            "live versions, more than devices",
+        ),
+    },
     simulate_directories(
         "directories: give the plain name to a version other than the base",
         NAMING,

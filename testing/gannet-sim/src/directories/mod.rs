@@ -159,6 +159,7 @@ impl World {
             Ok(report)
         })?;
         for notice in notices {
+            self.trace(format_args!("  {notice:?}"));
             match notice {
                 Notice::StaleSave { .. } => self.count_case("commit: stale save"),
                 Notice::UpdateReplaced { .. } => self.count_case("commit: ambiguous save"),

@@ -343,17 +343,15 @@ const MUTATIONS: &[Mutation] = &[
         ],
         KEY_REUSED,
     ),
-    // Some seeds lose a record first.
-    Mutation {
-        name: "directories: give the plain name to the highest version",
-        path: NAMING,
-        original: "    if candidates.len() > 1 {",
-        replacement: "candidates = vec![live.len() - 1]; if false {",
-        checker: (
-            "run -q -p gannet-sim --bin gannet-sim -- --directories --count 400 --keep-going",
-            "live versions, more than devices",
-        ),
-    },
+    simulate_directories(
+        "directories: give the plain name to the highest version",
+        NAMING,
+        [
+            "    if candidates.len() > 1 {",
+            "candidates = vec![live.len() - 1]; if false {",
+        ],
+        VIOLATION,
+    ),
     simulate_directories(
         "directories: give the plain name to a version other than the base",
         NAMING,

@@ -11,7 +11,10 @@ use std::{
 
 use gannet_platform::vfs::{File, Metadata, TemporaryFile};
 
-use super::{Workdir, filesystem::FileStat};
+use super::{
+    Workdir,
+    filesystem::{FileStat, split_path},
+};
 
 /// With whole seconds or clock ticks, a read and a later save could differ by exactly this.
 const UNREAD_OFFSET: Duration = Duration::new(1, 700);
@@ -93,6 +96,18 @@ impl Workdir {
             false => links.is_unread(path, checked_out)?,
         };
         Ok(is_unread && self.has_access_times()?)
+    }
+
+    /// Removes the mark from the file `path`, which a program has saved with its former times and may still have in a buffer.
+    pub(super) fn mark_read(&self, path: &str) -> io::Result<()> {
+        let directory = self.root.open_descendant(split_path(path).0)?;
+        let file = self.open_guarded(&directory, path)?;
+        let metadata = file.metadata()?;
+        // On `noatime` an open database keeps its mark, and a new ctime could make its log look foreign.
+        match is_unread(&metadata) && self.has_access_times()? {
+            true => file.set_times(metadata.modified()?, None),
+            false => Ok(()),
+        }
     }
 
     /// A failed probe, as on a full disk, is repeated by the next call.

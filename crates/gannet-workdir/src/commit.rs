@@ -273,6 +273,8 @@ struct Batch {
     update: StateUpdate,
     /// Those of its deletions.
     notices: Vec<Notice>,
+    /// The files that have other content under their recorded mtime, and so may still be marked as unread.
+    equal_mtime_paths: Vec<TreePath>,
 }
 
 impl<'a> Committer<'a> {
@@ -466,6 +468,11 @@ impl<'a> Committer<'a> {
                     && let Some(count) = self.unmatched_deletions.get_mut(&digest)
                 {
                     *count = count.saturating_sub(1);
+                }
+                if (candidate.record.as_ref()).is_some_and(|old| {
+                    old.stat.mtime_ns == stat.mtime_ns && *old.content.get_digest() != digest
+                }) {
+                    batch.equal_mtime_paths.push(path.clone());
                 }
                 let (mut earlier_bases, is_renamed) =
                     (self.examiner.rename_sources).inherit_earlier_bases(candidate, &digest);

@@ -42,6 +42,10 @@ impl Committer<'_> {
             }
             (false, _) => self.write_operations(&mut batch)?,
         };
+        for path in &batch.equal_mtime_paths {
+            // The commit is saved. A file that cannot be opened has most likely been replaced.
+            let _ = workdir.mark_read(path);
+        }
         batch.update.cover_records(
             &TreeCursor::from_history(workdir.repository.get_state()?.get_totals().cursor),
             !self.lost_bases.paths.is_empty(),

@@ -209,6 +209,12 @@ const MUTATIONS: &[Mutation] = &[
         ["older_versions = Some(Vec::new());", ""],
     ),
     run_scenarios!(
+        "sim14-9",
+        "scenarios: leave a saved file marked as unread",
+        "gannet-workdir/src/commit/transaction.rs",
+        ["workdir.mark_read(path)", "path"],
+    ),
+    run_scenarios!(
         "sim13-2",
         "scenarios: suspend one part of a set",
         "gannet-workdir/src/durability.rs",

@@ -266,6 +266,12 @@ fn run_user_action(directory: &UserDirectory, action: &str) -> Result {
             directory.save_file(path, &parse_content(argument), verb == "write")?
         }
         "read" => vfs::read(directory.get_path(path)).map(drop)?,
+        "rewrite" => {
+            let metadata = vfs::symlink_metadata(directory.get_path(path))?;
+            directory.save_file(path, &parse_content(argument), true)?;
+            (vfs::File::open(directory.get_path(path))?)
+                .set_times(metadata.accessed()?, Some(metadata.modified()?))?
+        }
         "sql" => {
             let path = directory.get_path(path);
             if !vfs::exists(&path) {

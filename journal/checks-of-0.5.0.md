@@ -1,9 +1,123 @@
 # Checks of 0.5.0
 
-Testers who wrote none of the product's code made these checks, on real processes. The [first part](#first-part) preceded object storage, the change feed and the redesign of sites.
-No run has the commits after 72a462bc. Most used earlier builds, on a machine with 4 to 10 runnable threads per core.
+Testers who wrote none of the product's code made these checks, on real processes, on a machine with 1 to 10 runnable threads per core. The newest part comes first, and each result names its build.
+
+## Third part: the gateway, states, media stored once and a lying relay
+
+### The last runs of `gannet-check`
+
+FINAL_TABLE
+
+### Finds
+
+| Bug | Found by | State |
+|---|---|---|
+| [order14-1](bugs/order14-1.md): beside previews, a file that is marked `first` waited for up to three media files | The page's "Send first" | Fixed |
+| gateway14-1: an uploaded invitation link was synced | Directed cases | Fixed |
+| gateway14-2: a `.shp` that was uploaded first was committed with the old `.shx` and `.dbf` | GDAL | Fixed |
+| gateway14-3: with the manual's options, `rclone` never uploaded an edit | `rclone` | The manual is corrected |
+| gateway14-4, gateway14-6: a bare repository refused databases with 507, and an `If` header caused a panic | Directed cases, litmus | Fixed |
+| gateway14-5: a `DELETE` removed unlisted files, and had no bound for mass deletions | Directed cases | Fixed |
+| gateway14-7: QField before 2026-01-14 lists with `Depth: infinity`, which was refused | QField's history | Fixed |
+| gateway14-8: a feature that a tablet uploaded and then replaced stayed on every device | A client like QField | Fixed |
+| gateway14-9: QField takes a failed upload for done unless the gateway knows of the failure | The same | A limit, in the manual |
+| gateway14-10: `If-Match` overrode the content, so GDAL on davfs2 deleted a colleague's feature | davfs2 | STATE_10 |
+| media14-1: media that was copied at its checkout was indexed and never flushed, and `verify` reported damage after power loss | Power loss on ext4 | STATE_M1 |
+| media14-2: received media that is edited in place and then deleted counted as damage | Directed and random cases | STATE_M2 |
+| media14-3: a restore that overwrites the home's files in place destroys an uncommitted edit of received media | Directed cases | STATE_M3 |
+| export14-1: an export into an empty mount point failed only at its end | Directed cases | Fixed |
+| site14-1: followers downloaded nothing for 85 s after their leader lost its route | Neighbours, below | Now 1 to 15 s |
+| site14-2: a leader that ran 30 ms of every 1.1 s kept a follower's file unsent for over 70 s | The same | Now 4 to 7 s |
+
+### Earlier runs of `gannet-check`
+
+It gained `--lying-relay` and the scenario `gateway`. The site check no longer excuses an earlier release from any check.
+
+| Build | Scenario and options | Seeds from | Fleets | Kills | Power losses | Result |
+|---|---|---|---|---|---|---|
+| b7e5dc1f | `transfers`, `field` and `disks` beside 0.4.0 | 14000 | 5 | 481 | | Passed |
+| b7e5dc1f | The same three with `--lying-relay` | 14100 | 5 | 484 | | Passed |
+| Before d6458b94 | `gateway`, also beside 0.4.0 and with `--power-loss` | 14200 | 9 | 928 | 155 | 2 violations, below |
+| d48ae5cb | `gateway`, also with `--bucket` and `--power-loss`; a site with two daemons of 0.4.0 | 14250, 141 | 7 | 631 | 70 | 1 violation, below |
+| 1f906b37 | `gateway` with `--lying-relay` and with `--power-loss`; `transfers --bucket --power-loss` | 14260 | 5 | 993 | 520 | 3 violations, below |
+| 3dc19153 | `gateway` with `--lying-relay` and with `--power-loss`; `transfers`, also with `--power-loss` | 14280 | 11 | 1,628 | 540 | Passed |
+| 3dc19153 | `--bucket` with copies of the spool: `transfers`, also with `--power-loss` and from relays of 0.4.0; `disks`. 17 lost machines | 14400 | 8 | 1,000 | 108 | Passed |
+| 683defb8 | `disks --power-loss` | 14500 | 2 | 547 | 304 | Passed |
+
+Five of those violations were versions that an upload superseded although it did not come from them. **The check was changed for them, and nobody else has reviewed that.** Four records were traced, and the fifth was of a delta path:
+
+- In three, the gateway inferred the base from the bytes, and the generated files misled it. Unrelated versions of a delta path share all but 80 bytes, and those of a photograph can share the bit phase of a solid colour.
+  A client now drops a download only of a table or a `.bin` file, and may supersede any version of the other two kinds that it has had. Directed cases with real edits of such files kept the colleague's version.
+- In one, a client's only download was cut after the kernel had buffered the whole file, and it then uploaded another file under that name. No server can tell that from a replacement. The client now downloads again first.
+
+The sixth was one `commit` that exited with 3, "being written", beside a daemon on a simulated disk. The simulator's hard links change a file's `ctime`, which would explain it. That is not confirmed, and the check still rejects it.
+
+A simulated disk keeps no modification time, so after each power loss the daemons committed the files that were under 10 s old again. That loses nothing, but it ended the merging of tables, whose times the check now restores.
+
+### Other checks
+
+The drivers were throwaway scripts on the regression harness, written from the manual.
+
+| Subject | Build | Inputs | Result |
+|---|---|---|---|
+| States | b7e5dc1f | Tags of a writer, a reader and a bare repository, with merges and conflicts, exported on four devices; offline, compacted and without content; 40 killed and 8 concurrent exports; exFAT and a full disk; retention by this build and 0.4.0, a purge, a cutoff; dates, time zones and a wrong clock | Equal bytes, or a failure that names the files. export14-1 |
+| The page in Chromium | b7e5dc1f | The queue, "Send first", holds, the last window, previews, requests, the join form's sizes; tags, their restore and export, a replaced merge | order14-1 |
+| The faults of the page | b7e5dc1f | Other inputs for page2-1 to page2-11, among them 14 interrupted joins | Correct |
+| flush-1 | b7e5dc1f | Updates, merges, renames, a commit and an export of 120 files on bindfs, then power loss | Correct |
+| Removal | b7e5dc1f; 683defb8 | 100 histories in an organization with concurrent imports, linked devices, bundles and 0.4.0; 31 of `removal_load.py` | No access |
+| The gateway's programs | 3dc19153 | litmus (104 of 104), `rclone`, davfs2, GDAL, Chromium, `curl` with TLS, pairing and removal on the page | gateway14-10 |
+| A client like QField | 3dc19153 | 40 seeds of three tablets on two gateways and an office, half on 0.4.0, which add, correct and delete features with GDAL, under cuts and restarts | Every feature once in 39, and a renamed upload in 1 |
+| The gateway, directed | Before d6458b94 to 683defb8 | About 45 cases: refusals, roles and removal, full disks, holds and budgets, purges, retention, a restored laptop, open databases, feature ids in names | The finds above |
+| The gateway's speed | Before d6458b94 | 100,000 unfetched files, on the loaded machine | 1,000 entries in 49 to 58 ms; a local file of 630 MB at 620 to 810 MB/s, in 164 MB |
+| Media stored once | fad4519a | 17 directed cases, and 24 random loads with edits in place, links, purges, wipes, peers and kills | media14-2, media14-3 |
+| Fewer flushes | fad4519a | 90 power losses on ext4 in or after a sync of media and three databases, two in WAL mode, with and without a reader | No file, row or edit lost. media14-1 |
+| A bucket | 3dc19153 | 24 random histories with purges of copied spools, lost machines, restored directories and older indexes; 8 moved from 0.4.0 | Nothing uploaded was lost, and nothing purged stayed |
+| Erasure in a spool | 3acc6eda | 6 relays, each killed seven times while it erased half of 800 files and sealed the rest | 7.7 MB became 4.5 MB each time, with 3.2 MB of content left |
+| adopt13-1, private9-2, storage9-5, files10-3, files-25 | 3acc6eda | 12, 228, 3, 18 and 14 other inputs | Correct |
+| `safe_verdict_load.py`, `rename_load.py` | 683defb8 | Seeds 1401 to 1403 | Passed |
+
+### Links and neighbours
+
+21 links of the tester's own, from 22 kbit/s to 12 Mbit/s and from 40 ms to 1.8 s, with one seed on each build. No file was wrong. Cells are floors.
+
+| Link | b7e5dc1f | fad4519a | Kernel BBR |
+|---|---|---|---|
+| UDP is policed to a third of the uplink, with a burst of 200 kB: upload; small sync | 3.0; 2.6 | **3.0; 2.6** | 1.06; 1.3 |
+| A buffer of 9 kB at 6 Mbit/s and 350 ms: download | 2.05 | **2.04** | 1.20 |
+| The round trip grows from 40 to 900 ms: download | 2.2 | **1.85** | 1.40 |
+| UDP dies after 200 packets: the worst of three small syncs | 7.0 | **7.1** | 1.4 |
+| A NAT rebinds every 3 s: download; upload | 3.4; 2.4 | 3.4; 2.4 | Reset |
+| The uplink alone is out for a third of the time: download | 2.1 | 2.1 | 2.6 |
+| Other bulk transfers, with MTUs of 576 to 1,280, 15% loss, reordering, slots, fades and outages | 1.03 to 1.51 | 1.03 to 1.38 | 1.04 and more |
+
+Through tinyproxy and Squid at 1 Mbit/s and 400 ms, 1.8 MB each way took 1.3 to 1.9 floors, also with 7% loss, two connections, or connections that end after 6 s. A proxy that restarts every 4 to 8 s cost 1.9 to 3.3.
+**With 4 to 8 s online and 5 to 12 s of silence, a daemon did not finish in 4.2 floors of online time**, and `sync --wait` took 3.8 to 4.0 (d48ae5cb).
+
+In a camp of four daemons, each in turn was killed, paused, unplugged, muted, slowed to 40 kbit/s, left without a route, starved of CPU, or given corrupt or truncated packs. No device got a wrong file or a false verdict.
+Apart from site14-1 and site14-2, that cost at most 6 s. A neighbour that lies in its messages ran only in the simulation.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| 389d6096, the generator checks `complete` in place of `synced` if a connection has outlasted the gap | **Looser**: such a sample no longer checks a repository that it only pulls, or any at a site. It matches what `synced` now promises, and the final convergence still covers those. |
+| 044af3fe, the sealer's test repeats a purge after a rebuild | As strict: only if the store itself lists the release as due again. Its assertions are unchanged, and the random histories above cover a real relay. |
+| 5554841d, erasure in a spool | Another test bounds the space after sealing, though not after faults. The run above covers those once. |
+| 49a477a9, an absent leader costs a quarter of a round trip and not 40 ms | A new rule, stated as exactly |
+| 4012d2dd, a relay that skips streams | Deleted with the support of 0.2.0. A relay that never answers keeps its test. |
+| caf254db, 3d068f2a, 547746b8, 3acc6eda, 548ac62b | As strict or stricter |
+| 1c148353, power loss at every 17th call of a download and not every 5th | **Looser**. `GANNET_EVERY_FAULT` runs them all. |
+| 3dc19153, sim13-6 no longer ran on simulated Windows | **Objection.** That variant is back. |
+LATER_REVIEWS
+### Not tried
+
+- A real tablet, a second S3 implementation, a relay under real overload, and rebuild-1 with another encoder.
+- Large runs: each fleet is three devices and a few minutes. The goals for times in the order of transfers were not measured again.
+- Invitation links in PDF files, images and archives (limits-5), Windows and macOS.
 
 ## Second part: power loss, transfers and object storage
+
+No run of this part has the commits after 72a462bc.
 
 ### Finds
 
@@ -15,10 +129,10 @@ No run has the commits after 72a462bc. Most used earlier builds, on a machine wi
 | [bucket13-4](bugs/bucket13-4.md): the same after `blocks.sqlite` is put back from an older copy | The same | Fixed |
 | bucket13-2: a truncated pack stalled downloads, with 5,800 reads in 24 s | The same | Fixed |
 | bucket13-3: after a kill, `relay flush` took over 25 s seven times, and over 180 s once | `--bucket` | Addressed, and not timed again; see below |
-| [adopt13-1](bugs/adopt13-1.md): an adopted conflict copy publishes a purged file | `safe_verdict_load.py` | **Open** |
+| [adopt13-1](bugs/adopt13-1.md): an adopted conflict copy publishes a purged file | `safe_verdict_load.py` | Fixed later |
 | [hold13-1](bugs/hold13-1.md): beside a hold rule, a killed commit kept a device pending for good | `transfers` | Fixed |
 | [verify13-1](bugs/verify13-1.md), [feed13-1](bugs/feed13-1.md): false reports of damage, and an incomplete list of unheld files | `safe_verdict_load.py` | Fixed |
-| stall13-1: a daemon left an earlier version unsent for 90 s | `transfers --power-loss`, seed 1601 | **Open**, with no script; see below |
+| stall13-1: a daemon left an earlier version unsent for 90 s | `transfers --power-loss`, seed 1601 | A [probable cause](bugs/stall13-1.md) is fixed; see below |
 | A policer with loss was slower than on 0.4.0 | Links | Fixed |
 | One `sync` ended by a signal, with no output, just after a pause | `--power-loss`, seed 1001 | **Unexplained**; see below |
 

@@ -89,7 +89,6 @@ fn one_fleet_keeps_every_promise_to_the_clients_of_its_gateways() {
 }
 
 #[test]
-#[ignore = "one of 30,000 commands ended by an unknown signal; see journal/checks-of-0.5.0.md"]
 fn one_fleet_keeps_every_promise_through_power_loss_and_disk_errors() {
     check_scenario(
         "disks",

@@ -6,7 +6,18 @@ Testers who wrote none of the product's code made these checks, on real processe
 
 ### The last runs of `gannet-check`
 
-FINAL_TABLE
+Each build ran one or two fleets of each of these, and a site with one daemon of 0.4.0, purges, compaction and a mirror:
+
+| Scenario | Options of its runs |
+|---|---|
+| `disks` | None; `--power-loss` |
+| `field` | A relay and a device of 0.4.0; `--bucket` |
+| `transfers` | A mirror and an admin of 0.4.0, with `--upgrade`; `--bucket --power-loss`; `--lying-relay` |
+| `gateway` | A relay and a device of 0.4.0; `--power-loss`; `--bucket` |
+
+| Build | Seeds from | Fleets | Commands | Kills | Power losses | Lost machines | Purges | Acknowledged uploads | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 4c2e4a63 | 14600 | 12 | 8,442 | 1,473 | 384 | 11 | 22 | 375 | 0 |
 
 ### Finds
 
@@ -21,10 +32,10 @@ FINAL_TABLE
 | gateway14-7: QField before 2026-01-14 lists with `Depth: infinity`, which was refused | QField's history | Fixed |
 | gateway14-8: a feature that a tablet uploaded and then replaced stayed on every device | A client like QField | Fixed |
 | gateway14-9: QField takes a failed upload for done unless the gateway knows of the failure | The same | A limit, in the manual |
-| gateway14-10: `If-Match` overrode the content, so GDAL on davfs2 deleted a colleague's feature | davfs2 | STATE_10 |
-| media14-1: media that was copied at its checkout was indexed and never flushed, and `verify` reported damage after power loss | Power loss on ext4 | STATE_M1 |
-| media14-2: received media that is edited in place and then deleted counted as damage | Directed and random cases | STATE_M2 |
-| media14-3: a restore that overwrites the home's files in place destroys an uncommitted edit of received media | Directed cases | STATE_M3 |
+| gateway14-10: `If-Match` overrode the content, so GDAL on davfs2 deleted a colleague's feature | davfs2 | Fixed |
+| media14-1: media that was copied at its checkout was indexed and never flushed, and `verify` reported damage after power loss | Power loss on ext4 | Fixed |
+| media14-2: received media that is edited in place and then deleted counted as damage | Directed and random cases | Fixed |
+| media14-3: a restore that overwrites the home's files in place destroys an uncommitted edit of received media | Directed cases | A limit, in the manual |
 | export14-1: an export into an empty mount point failed only at its end | Directed cases | Fixed |
 | site14-1: followers downloaded nothing for 85 s after their leader lost its route | Neighbours, below | Now 1 to 15 s |
 | site14-2: a leader that ran 30 ms of every 1.1 s kept a follower's file unsent for over 70 s | The same | Now 4 to 7 s |
@@ -42,7 +53,7 @@ It gained `--lying-relay` and the scenario `gateway`. The site check no longer e
 | 1f906b37 | `gateway` with `--lying-relay` and with `--power-loss`; `transfers --bucket --power-loss` | 14260 | 5 | 993 | 520 | 3 violations, below |
 | 3dc19153 | `gateway` with `--lying-relay` and with `--power-loss`; `transfers`, also with `--power-loss` | 14280 | 11 | 1,628 | 540 | Passed |
 | 3dc19153 | `--bucket` with copies of the spool: `transfers`, also with `--power-loss` and from relays of 0.4.0; `disks`. 17 lost machines | 14400 | 8 | 1,000 | 108 | Passed |
-| 683defb8 | `disks --power-loss` | 14500 | 2 | 547 | 304 | Passed |
+| 683defb8; 4c2e4a63 | `disks --power-loss` | 14500; 14700 | 28 | 7,702 | 4,195 | Passed |
 
 Five of those violations were versions that an upload superseded although it did not come from them. **The check was changed for them, and nobody else has reviewed that.** Four records were traced, and the fifth was of a delta path:
 
@@ -51,6 +62,8 @@ Five of those violations were versions that an upload superseded although it did
 - In one, a client's only download was cut after the kernel had buffered the whole file, and it then uploaded another file under that name. No server can tell that from a replacement. The client now downloads again first.
 
 The sixth was one `commit` that exited with 3, "being written", beside a daemon on a simulated disk. The simulator's hard links change a file's `ctime`, which would explain it. That is not confirmed, and the check still rejects it.
+
+The [signal](#second-part-power-loss-transfers-and-object-storage) of the second part did not recur in 35,000 commands on simulated disks, which ran in a session of their own and so could get no SIGHUP. CI runs `--power-loss` again.
 
 A simulated disk keeps no modification time, so after each power loss the daemons committed the files that were under 10 s old again. That loses nothing, but it ended the merging of tables, whose times the check now restores.
 
@@ -66,11 +79,11 @@ The drivers were throwaway scripts on the regression harness, written from the m
 | flush-1 | b7e5dc1f | Updates, merges, renames, a commit and an export of 120 files on bindfs, then power loss | Correct |
 | Removal | b7e5dc1f; 683defb8 | 100 histories in an organization with concurrent imports, linked devices, bundles and 0.4.0; 31 of `removal_load.py` | No access |
 | The gateway's programs | 3dc19153 | litmus (104 of 104), `rclone`, davfs2, GDAL, Chromium, `curl` with TLS, pairing and removal on the page | gateway14-10 |
-| A client like QField | 3dc19153 | 40 seeds of three tablets on two gateways and an office, half on 0.4.0, which add, correct and delete features with GDAL, under cuts and restarts | Every feature once in 39, and a renamed upload in 1 |
+| A client like QField | 3dc19153; 4c2e4a63 | 70 seeds of three tablets on two gateways and an office, half on 0.4.0, which add, correct and delete features with GDAL, under cuts and restarts | Every feature once in 69, and a renamed upload in 1 |
 | The gateway, directed | Before d6458b94 to 683defb8 | About 45 cases: refusals, roles and removal, full disks, holds and budgets, purges, retention, a restored laptop, open databases, feature ids in names | The finds above |
 | The gateway's speed | Before d6458b94 | 100,000 unfetched files, on the loaded machine | 1,000 entries in 49 to 58 ms; a local file of 630 MB at 620 to 810 MB/s, in 164 MB |
-| Media stored once | fad4519a | 17 directed cases, and 24 random loads with edits in place, links, purges, wipes, peers and kills | media14-2, media14-3 |
-| Fewer flushes | fad4519a | 90 power losses on ext4 in or after a sync of media and three databases, two in WAL mode, with and without a reader | No file, row or edit lost. media14-1 |
+| Media stored once | fad4519a; 7080ca26 | 17 directed cases, and 54 random loads with edits in place, links, purges, wipes, peers and kills | media14-2 and media14-3, then nothing |
+| Fewer flushes | fad4519a; 7080ca26 | 150 power losses on ext4 in or after a sync of media and three databases, two in WAL mode, with and without a reader | No file, row or edit lost. media14-1, then nothing |
 | A bucket | 3dc19153 | 24 random histories with purges of copied spools, lost machines, restored directories and older indexes; 8 moved from 0.4.0 | Nothing uploaded was lost, and nothing purged stayed |
 | Erasure in a spool | 3acc6eda | 6 relays, each killed seven times while it erased half of 800 files and sealed the rest | 7.7 MB became 4.5 MB each time, with 3.2 MB of content left |
 | adopt13-1, private9-2, storage9-5, files10-3, files-25 | 3acc6eda | 12, 228, 3, 18 and 14 other inputs | Correct |
@@ -78,20 +91,21 @@ The drivers were throwaway scripts on the regression harness, written from the m
 
 ### Links and neighbours
 
-21 links of the tester's own, from 22 kbit/s to 12 Mbit/s and from 40 ms to 1.8 s, with one seed on each build. No file was wrong. Cells are floors.
+23 links of the tester's own, from 22 kbit/s to 12 Mbit/s and from 40 ms to 1.8 s, with one seed on each build. No file was wrong. Cells are floors.
 
-| Link | b7e5dc1f | fad4519a | Kernel BBR |
+| Link | b7e5dc1f | f0ab1e7f | Kernel BBR |
 |---|---|---|---|
 | UDP is policed to a third of the uplink, with a burst of 200 kB: upload; small sync | 3.0; 2.6 | **3.0; 2.6** | 1.06; 1.3 |
-| A buffer of 9 kB at 6 Mbit/s and 350 ms: download | 2.05 | **2.04** | 1.20 |
-| The round trip grows from 40 to 900 ms: download | 2.2 | **1.85** | 1.40 |
+| A buffer of 9 kB at 6 Mbit/s and 350 ms: download | 2.05 | **2.03** | 1.20 |
+| The round trip grows from 40 to 900 ms: download | 2.2 | **1.76** | 1.40 |
 | UDP dies after 200 packets: the worst of three small syncs | 7.0 | **7.1** | 1.4 |
 | A NAT rebinds every 3 s: download; upload | 3.4; 2.4 | 3.4; 2.4 | Reset |
-| The uplink alone is out for a third of the time: download | 2.1 | 2.1 | 2.6 |
+| The uplink alone is out for a third of the time: download | 2.1 | 1.85 | 2.6 |
+| A tenth of the previous sync's capacity, with a short or a deep buffer | | 1.06 to 1.17 | |
 | Other bulk transfers, with MTUs of 576 to 1,280, 15% loss, reordering, slots, fades and outages | 1.03 to 1.51 | 1.03 to 1.38 | 1.04 and more |
 
-Through tinyproxy and Squid at 1 Mbit/s and 400 ms, 1.8 MB each way took 1.3 to 1.9 floors, also with 7% loss, two connections, or connections that end after 6 s. A proxy that restarts every 4 to 8 s cost 1.9 to 3.3.
-**With 4 to 8 s online and 5 to 12 s of silence, a daemon did not finish in 4.2 floors of online time**, and `sync --wait` took 3.8 to 4.0 (d48ae5cb).
+Through tinyproxy and Squid at 1 Mbit/s and 400 ms, 1.8 MB each way took 1.3 to 1.9 floors, also with 7% loss, two connections, or connections that end after 6 s. On f0ab1e7f, a proxy that restarts every 4 to 8 s cost **2.0 to 4.4** floors of online time.
+With 4 to 8 s online and 5 to 12 s of silence it was 2.5 to 3.1. Before that build, a daemon had not finished after 4.2.
 
 In a camp of four daemons, each in turn was killed, paused, unplugged, muted, slowed to 40 kbit/s, left without a route, starved of CPU, or given corrupt or truncated packs. No device got a wrong file or a false verdict.
 Apart from site14-1 and site14-2, that cost at most 6 s. A neighbour that lies in its messages ran only in the simulation.
@@ -108,7 +122,7 @@ Apart from site14-1 and site14-2, that cost at most 6 s. A neighbour that lies i
 | caf254db, 3d068f2a, 547746b8, 3acc6eda, 548ac62b | As strict or stricter |
 | 1c148353, power loss at every 17th call of a download and not every 5th | **Looser**. `GANNET_EVERY_FAULT` runs them all. |
 | 3dc19153, sim13-6 no longer ran on simulated Windows | **Objection.** That variant is back. |
-LATER_REVIEWS
+
 ### Not tried
 
 - A real tablet, a second S3 implementation, a relay under real overload, and rebuild-1 with another encoder.
@@ -145,7 +159,7 @@ A start now [deletes fewer numbers](object-storage.md). No flush exceeded 180 s 
 
 **The signal** came once in about 30,000 commands on simulated disks, and the kernel logged no segmentation fault. The record lacked the signal's number, and now has it.
 It fell in the second in which the shell that had started the run exited, and a stopped process then gets SIGHUP; but the other processes of its group lived on. The simulator's `syncfs` also opens SQLite's files, which could end in SIGBUS.
-Until it is explained, the test of `--power-loss` in `short_run.rs` is ignored, so CI does not run it. Neither does CI run `--bucket`.
+The test of `--power-loss` in `short_run.rs` was ignored for that reason until the third part. CI does not run `--bucket`.
 
 ### `gannet-check`
 

@@ -142,8 +142,8 @@ No run of this part has the commits after 72a462bc.
 | bucket13-1: a relay that lost its indexes served none of its bucket's content, and a purge left it there | Directed cases | Fixed |
 | [bucket13-4](bugs/bucket13-4.md): the same after `blocks.sqlite` is put back from an older copy | The same | Fixed |
 | bucket13-2: a truncated pack stalled downloads, with 5,800 reads in 24 s | The same | Fixed |
-| bucket13-3: after a kill, `relay flush` took over 25 s seven times, and over 180 s once | `--bucket` | Addressed, and not timed again; see below |
 | [adopt13-1](bugs/adopt13-1.md): an adopted conflict copy publishes a purged file | `safe_verdict_load.py` | Fixed later |
+| bucket13-3: after a kill, `relay flush` took over 25 s seven times, and over 180 s once | `--bucket` | Fixed, and [timed again](object-storage.md#faults); see below |
 | [hold13-1](bugs/hold13-1.md): beside a hold rule, a killed commit kept a device pending for good | `transfers` | Fixed |
 | [verify13-1](bugs/verify13-1.md), [feed13-1](bugs/feed13-1.md): false reports of damage, and an incomplete list of unheld files | `safe_verdict_load.py` | Fixed |
 | stall13-1: a daemon left an earlier version unsent for 90 s | `transfers --power-loss`, seed 1601 | A [probable cause](bugs/stall13-1.md) is fixed; see below |

@@ -6,7 +6,42 @@ its log once per segment in a cold catch-up. `docs/object-storage.md` describes 
 **Decision.** One head object with 256 shards is the catalog. History is sealed into packs that repositories share, twice: into the bucket,
 and into a local directory for reads. A rebuild restores repositories on demand, and holds a device's request back meanwhile.
 
-## Results
+## The goals
+
+The bucket is SeaweedFS on loopback, behind a proxy that adds 100 ms to each request. The machine had a load average of 35 to 100 on 32 cores, so times are upper bounds and counts are exact.
+A row with † was not measured again after the [copies of the spool](spool-copies.md) were added.
+
+| Case | 0.4.0 | Now | Goal | What stands in the way |
+|---|---|---|---|---|
+| A push, p50 † | No bucket | 18 to 21 ms, against 15 to 18 without; with a file 39 to 40, against 31 to 34 | The same | It makes no request. The difference was measured while sealing ran each second, and its cause was not. |
+| A cold file † | | 1 request, then 200 MB/s | 2, then the link's rate | |
+| Writes per GB, for equal repositories; by Zipf's law | | 36; 44, of which 9 for history are computed | Under 50 | |
+| From the start on an empty machine until a repository of 20 GB is cloned, in a bucket of 80; 800 TB | 10 hours or more | 4.9 to 6.0; 10 to 11 s | 60 s, whatever the total | |
+| The same for a repository of 200 GB; of 1 TB | | 13 to 14; 56 to 71 s | 60 s | **Missed above about 0.9 TB.** The index has one writer, and 1 TB are 4 million rows and 30 CPU s. Serving operations before the content is indexed was not built. |
+| Content that devices upload again | All | That of the last 5 minutes | The lost spool's | |
+| Ingest through the network, on 8 volumes of 200 MB/s | 141 MB/s | 549 to 698 MB/s, on an idle machine | 1,200 | **Not shown.** The load generator created its files on one saturated thread, while the relay used 2.4 of 8 cores. |
+| Disk reads of a cold catch-up of 1,890 segments | 1,950 | 14 to 16, with a warm index and within the log's last tenth | 20 | **Missed for older segments,** which cost a read each, and † right after a start: 75 to 101, for the repositories' states. |
+| Erasing one file beside 100 million entries | A scan of the index | 0.9 s, 5 reads and 4 writes | Only its packs | |
+| 100 million index entries | | 59 bytes each; 146 MB of memory, and 760 MB while it seals 277 MB into a bucket in memory. Scaled to 800 TB, 3.0 TB of disk with a spool of four days. | 4 TB and 64 GB | |
+
+## A rebuild as the total grows
+
+`fill_bucket` (an example of `gannet-bucket`) adds packs with real trailers and one byte per block. Only what such a rebuild reads is at full size: the repository's packs, its shard of the catalog and the spool's copies.
+20,000 other packs keep the background workers busy. The history is small. Each cell is the range of three runs, in seconds from the relay's start until a new device has cloned and compared four photographs.
+
+| Total | The repository | At first | With the background paused | And 160 instead of 64 threads |
+|---|---|---|---|---|
+| 11 MB | 11 MB | 2.2 to 2.3 | | 2.2 to 2.3 |
+| 8 TB | 20 GB | 8.9 to 12 | | |
+| 80 TB | 20 GB | 7.5 to 10 | 5.1 to 5.6 | 4.9 to 6.0 |
+| 800 TB | 20 GB | 19 to 20 | 11 to 12 | 10 to 11 |
+| 80 TB | 200 GB | 39 to 52 | 21 | 13 to 14 |
+| 80 TB | 1 TB | | 94 to 103 | 56 to 71 |
+
+**The wrong guess** was that workers which are reserved for requests give those priority. They shared the index's writer with 16 others: the relay had indexed 5.9 million blocks by the time it served a repository of 0.8 million.
+The part that grows with the total is the copies' trailers.
+
+## First results
 
 The machine was shared, at a load average of 80 to 150 on 32 cores, so times are upper bounds and counts are exact. Each case ran once unless it lists several values.
 The bucket is SeaweedFS 4.18 on loopback behind `gannet-bucket`'s proxy, at 100 ms per request. The load is `gannet-relay-load`.
@@ -29,7 +64,7 @@ The bucket is SeaweedFS 4.18 on loopback behind `gannet-bucket`'s proxy, at 100 
 - A push makes no request. The relay of the second column was given `--spool-age 1s`, so that sealing ran beside the pushes. Files were 6 to 8 ms slower in both runs; the cause was not measured.
 - **Miss: 20 reads right after a start.** An unchanged sync of the same 7 repositories then costs 75 to 100 reads, all in SQLite, for their states. Only a state that is stored in one piece would remove them.
 - The 9 to 11 reads are the best case, with one pack per shard. A relay that has run for long has a logarithmic number of packs per shard and of recent packs, and needs a read for each that has the repository. That was not measured.
-- The time to serve a repository grows with that repository, not with the total: about 3.5 million segments fit in a minute. No rebuild was run with more than 1 GB, or with many content packs in one repository.
+- The time to serve a repository grows with that repository, not with the total: about 3.5 million segments fit in a minute.
 - Reads were counted by the `blkio` controller of the relay's cgroup. The copy took 679 MB beside a log of 717 MB, and 20 s to write.
 
 ## The catalog
@@ -55,7 +90,19 @@ The options were computed, and only the last was built. The budget is 50 writes 
 A pack per repository and round would cost about 50,000 writes a day at 5 minutes, with 200 active repositories a round. Shared packs cost 2 per round, 576 a day,
 and 256 for each 64 MiB of history. That is about 10 writes per GB of the customer's content. These figures are computed; a test counts the 2.
 
-The local packs are a second copy rather than a replacement of the log, because recovery, repair and `Follower` all read the log. Trimming it would halve the space.
+### The local packs
+
+They first had all segments. That doubled the space of operations, and helped to fill a disk in a storm with 20 million operations. Only the first and the last of these options were built.
+
+| Option | Space beside the log | Verdict |
+|---|---|---|
+| All segments | 95% | |
+| None | 0 | A cold catch-up takes 1,950 reads again. |
+| Packs replace the log | 0 | Recovery, repair, `Follower` and backups all read the log. |
+| Sort old parts of the log in place | 0 | A backup of a running relay would be torn, and the only copy would be rewritten. |
+| The log's last tenth | 96 MB beside 999 MB, and at most a fifth | Chosen. A catch-up inside it took 14 to 16 reads, and one of twice that depth 2,547. |
+
+They start only with room for twice their size, and are deleted at 256 MiB above the reserve. On a disk of 900 MB they left within 3 s of its filling, and returned after it was freed.
 
 ## What `object_store` 0.14.3 and S3 do
 
@@ -69,7 +116,8 @@ The local packs are a second copy rather than a replacement of the log, because 
 | It needs system certificates even for `http://`, and logs each retry. | Both are turned off. |
 | S3 answers 403 for a missing key without the list permission. | The probe lists. |
 
-moto 5.2.1 passed the same storage test, and a relay started against it over HTTPS. Garage 2.2.0 ignores `If-None-Match` in a put, so the probe refuses it. Amazon S3 itself was not tested.
+moto 5.2.1 passed the same storage test, and a relay started against it over HTTPS. Garage 2.2.0 ignores `If-None-Match` in a put, so the probe refuses it, as does conda-forge's current build.
+On MinIO of 2025-01-20, a relay sealed 155 MB, purged a file, copied its spool, was fenced by its replacement, and that served every file. Amazon S3 itself was not tested.
 
 ## Wrong guesses
 
@@ -84,17 +132,18 @@ moto 5.2.1 passed the same storage test, and a relay started against it over HTT
 |---|---|
 | `field-season.toml`, 24 daemons for 70 s, with 2,000 extra blocks of which half are released, and a fault in a tenth of the requests | No violation, 48 faults. Its timings were invalid under the machine's load. |
 | A kill and torn power loss at each write to the bucket of a purge and a flush, with and without its effect | Nothing lost, nothing purged left (a process test) |
+| The same workload with 29 daemons, with two kills of the relay | No violation. Each restart took 21 s, which the check of the bucket spent in a request that hung. A start now waits 5 s for a bucket that it does not need. |
+| `gannet-check --bucket`: `transfers` with a spool age of 12 s; with `--power-loss`, twice; `disks`; `field` from a 0.4.0 relay | 307; 295 and 637; 537; 279 kills. One violation, on a device: [purge14-1](bugs/purge14-1.md). The last three ran after its fix. |
+| 100 kills, 85 of them during a `relay flush`, each followed by a start and a flush | 0.2 s at the median, and at most 1.2 s. So bucket13-3 did not return. Twice the start warned of a truncated spool file, which the killed process had just emptied. |
+| An outage of 61 minutes: connections are refused, and from the 30th minute on every request hangs | All 444 files of 200 kB reached a second device, with 40 to 136 MB of RSS. The spool was uploaded 27 s after the end, and a relay that was rebuilt then served all files. It ran on the first version of the spool's copies. |
 | An outage of 51 minutes in which every request hangs, with a file of 200 kB synced every 10 s | All 299 syncs succeeded, with 40 to 99 MB of RSS. The spool was uploaded 12 s after the end, and a relay that was rebuilt then served all files. It ran on the first version of the rebuild. |
 
 ## Remaining work
 
-- **Unexplained.** In a storm with 20 million operations the local packs helped to fill a disk with 24 GB free, and at about that time the relay's throughput collapsed while its cores idled.
-  The local round stops only at 256 MiB above the reserve, and never gives its space back. It should start only with room for the whole copy, and delete the copy when space runs out. The collapse has no known cause.
 - A rebuild re-indexes the purged blocks of a pack that is not rewritten yet. It relies on applying the releases again before it serves.
-- During a rebuild no content is sealed, so the spool must hold what arrives meanwhile. At 800 TB that is the time to index all trailers.
+- During a rebuild no content is sealed or copied, so the spool must hold what arrives meanwhile. At 800 TB that is the time to index all trailers.
 - A relay that follows another compares with it only once its repositories are restored, and serves the uploaded state until then.
 - A damaged chunk or trailer of history keeps its repositories, or for a recent pack's trailer all, at "catching up" until the operator deletes the object.
 - The first upload of a long history holds the round's lock, and a purge waits for it. Shards are uploaded one after another.
-- A restart during an outage in which requests hang listens only after one `AWS_TIMEOUT`.
 - A rebuild cannot detect a bucket that was rolled back. Devices and mirrors refill it like a restored backup.
 - The load generator for one relay has no option for a bucket. The figures above used a wrapper around `gannet` that starts one in its namespace, and `--hook` for `relay flush`.

@@ -43,9 +43,9 @@ The relay's lock already excludes a second writer, so a rename lists a pack. Eve
 | Manifests and roots | 1,380 bytes per file of 2.7 MB | 410 GB |
 | Previews | Estimated as one small edit each | 200 GB |
 | 390 million small edits | 750 bytes per append of 300 bytes. Deltas of 4 KiB throughout would take 2 TB. | 290 GB |
-| Spool | 69 GB at the customer's load | 690 GB |
+| Spool | 69 GB at the customer's load and two days; 120 GB at four | 690 GB; 1.2 TB |
 | Cache; history and its packs | | 275; 430 GB |
-| Total, of an SSD of 4 TB | | 2.5 TB |
+| Total, of an SSD of 4 TB | | 2.5; 3.0 TB |
 
 The 100 million entries were in memory, so a lookup (27 µs) needed no disk. The memory figure is an upper bound: it is what filling the index had left allocated.
 Loading takes 142,000 entries a second (196,000 per CPU second), and 64 threads read 82,000 a second at 100 ms a request. The two alternate, so **a minute restores a repository of about 0.8 TB**, by computation. A larger one misses the goal.
@@ -59,8 +59,8 @@ The customer's 4,000 repositories get 85 GB a day, so 50 writes per GB are one w
 | 1 day | 56.5, 46; 33 GB | 55.9, 75; 17 GB |
 | 2 days | 29.2, 2; 69 GB | 38.5, 34; 28 GB |
 
-History adds about 9 writes per GB. The default is two days, which meets the goal. It saves about 30 cents a month, and doubles what a lost machine takes with it, so one day is a fair choice too.
-The counted 16 days include few merges at two days, so its reads are below the steady state. Spool files that all repositories share could be uploaded every few minutes for the same number of writes, but a purge would have to rewrite those too. That was not built.
+History adds about 9 writes per GB. Two days met the goal, and doubled what a lost machine took with it.
+The counted 16 days include few merges at two days, so its reads are below the steady state. [Copies of the spool](spool-copies.md) have since removed that trade-off.
 
 ## Reads
 
@@ -81,7 +81,7 @@ One write job took 16 MiB to one volume. It now takes 32 MiB per volume, on a th
 | `measure_sealer ingest`, 1 volume; 8 volumes | 176; 821, 934, 1,103, 1,134, 1,136 and 1,212 |
 | The same without the model | 1,750 |
 
-**1,200 MB/s through the network was not measured:** it needs about 8 quiet cores. In the store, the slow runs spend their time in the kernel's allocation of fresh pages. The serial part is 25 ms per batch of 268 MB.
+The rate through the network is in [the table of goals](object-storage.md#the-goals). In the store, the slow runs spend their time in the kernel's allocation of fresh pages. The serial part is 25 ms per batch of 268 MB.
 
 ## Why the relay wrote 18 times its new data
 

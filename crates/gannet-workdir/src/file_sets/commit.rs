@@ -98,7 +98,12 @@ impl Locked<'_> {
             let Some(&[newest]) = newest.map(Vec::as_slice) else {
                 continue;
             };
-            if !parts.iter().any(|(path, _)| set.is_main(path)) {
+            if !parts.iter().any(|(path, _)| set.is_main(path))
+                && !set
+                    .list_main_paths()
+                    .iter()
+                    .any(|path| untracked_paths.contains(path))
+            {
                 continue;
             }
             let (mut equal_indexes, mut older_versions) = (Vec::new(), None);

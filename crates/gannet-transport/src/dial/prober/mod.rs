@@ -208,6 +208,13 @@ impl Prober {
         let was_accepted = std::mem::take(&mut candidate.has_answered);
         candidate.error = Some(error);
         candidate.rejection_count += 1;
+        // The kernel repeats a SYN between the probes, so its rejection may be the first sign of the link's return.
+        if candidate.rejection_count == 1
+            && matches!(route, Route::Https(_))
+            && self.flight_time.is_none()
+        {
+            self.add_udp_probe();
+        }
         if route == Route::Tcp || (matches!(route, Route::Https(_)) && self.server.has_proxy()) {
             self.rejection_time.get_or_insert(now);
         }
@@ -596,4 +603,34 @@ async fn resolve_server(server: Arc<Server>) -> Result<bool, TransportError> {
         memory.add_addresses(&addresses);
     }
     Ok(has_new_address)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{DialOptions, Dialer, Identity, url::RemoteUrl};
+
+    #[tokio::test]
+    async fn only_the_first_rejection_of_https_adds_a_udp_probe() {
+        let silent_socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (address, identity) = (
+            silent_socket.local_addr().unwrap(),
+            Identity::from_seed(&[1; 32]),
+        );
+        let url = RemoteUrl::new(address, identity.get_peer_key());
+        let options = DialOptions {
+            protocol: Protocol::Udp,
+            ..DialOptions::default()
+        };
+        let dialer = Dialer::new(&url, &identity, options, Default::default()).unwrap();
+        let mut prober = Prober::new(dialer.server.clone());
+        for _ in 0..2 {
+            let timeout = Duration::ZERO;
+            prober.record_failure(
+                Route::Https(address.port()),
+                TransportError::ConnectTimeout { timeout },
+            );
+            assert_eq!(prober.udp_probes.len(), 1);
+        }
+    }
 }

@@ -34,7 +34,7 @@ and a user's save that is half written when the scan reads it.
 
 ## What it found
 
-`bugs/sim13-1.md` to `sim13-7.md` and `sim14-*.md`, in about 10,000 seeds. It also reached `bugs/flush13-1.md`, which had just been seen on Btrfs.
+`bugs/sim13-1.md` to `sim13-7.md` and `sim14-*.md`, in about 20,000 seeds. It also reached `bugs/flush13-1.md`, which had just been seen on Btrfs.
 
 Leads that remain:
 - On FAT with a sender's clock ahead, and once on Windows after a race, a database's own WAL is reported as foreign. Nothing is lost, but updates wait until a program opens and closes the database.
@@ -42,13 +42,28 @@ Leads that remain:
 - Three violations were seen once each and not explained before the seeds changed: a set with parts of two saves, a directory that differed from its tree while SQLite's checkpoint thread still ran, and
   an edit that no user made (before the fix of `flush13-1`).
 
+### Open violations
+
+At `5e4d9b5a`, seeds 0 to 1,999 pass. Seeds 10,000 to 12,999 had four violations just before, of which these two remain. Neither has a test. Each shows with `gannet-sim --directories --seed N --count 1 --trace`
+on a build of that commit, since any later change of the calls reshuffles the seeds.
+
+| Id | Seed | How it shows | Probable cause, from the trace alone |
+|---|---|---|---|
+| sim14-10 | 10313 | A user deletes an unread update, and power fails during the commit. The next commit supersedes that update, which stays only in the history | The marker that replaces the update's link is not durable before the link goes |
+| sim14-11 | 10568 | On FAT, power fails during the update of a set. The next commit leaves the new `.dbf` beside the old `.shp` | Half of a rename lost the staged `.shp`, and the undo of the `.dbf` did not succeed |
+
+Each sweep of 2,000 to 4,000 new seeds has found one to four violations, nearly all of them interrupted updates of sets. So more remain.
+
 ## Planted faults
 
-Of 22 faults in the real code, 20 were caught: 16 by seeds below 200, and 4 by scenarios. They were switched on by an environment variable in one build, and not run through `--bin mutations`. The fault
-for `sim13-5` is that bug itself, which seed 436 caught.
+`gannet-sim --bin mutations directories: scenarios:` has 35 faults, 18 for seeds and 17 for scenarios. Each was caught, in several runs between `f41b9c8f` and `878208da`. The tool first runs each checker without a fault,
+so no unrelated violation counts, and it names the scenario that must fail. That first run found [sim14-6](bugs/sim14-6.md).
 
-**Two that the old model caught are now missed** in about 1,450 seeds: "update an open database through a resolution" and "write a replaced database into an open one". Both need scenarios with an open
-database, which the scenario language cannot express yet. Until the open bugs are fixed, `--bin mutations` can report these two as caught, because it accepts the unrelated violations at those seeds.
+- **Open databases.** After each update of a database with a connection, every key that it has used must still name its observation. In 30% of the seeds most cells of all rows are equal and no user replaces a database,
+  so that only the history shows a reused key. The comparison of rows had hidden the fault in that rule. Seeds 156 and 27 catch the two faults.
+- **Stale saves.** The seeds of CI must include a stale save, an ambiguous one and a refused deletion. The old model also counted intermediate versions, rewritten plain files and saves that the recorded changes accept.
+  The real code does not report those.
+- **Weaker than before.** Giving the plain name to the highest version now first shows as a lost record. It did not exceed the bound on live versions in 400 seeds, so no planted fault shows that this check can fail.
 
 ## Wrong guesses
 

@@ -79,7 +79,8 @@ These can be decided, and were not built:
 | [Ignore rules in the directory](local-ignore-rules.md) | 1,024 | 991 |
 | [Unread updates](unread-updates.md) | 1,474 | 1,329 |
 | [Removal as a function](removal-as-a-function.md), with the organizations' fixes | 2,884 | 1,294 |
-| Whole file sets, adoption, the seeds' bugs and [the later costs](merge-and-save-goals.md) | 749 | 181 |
+| The end of support for the programs of 0.2.0 and 0.3.0, with their scripts | 97 | 270 |
+| Whole file sets, adoption, the seeds' bugs up to sim14-5 and [the later costs](merge-and-save-goals.md) | 749 | 181 |
 
 The product grew: the rules cover more than the repairs did. Three pieces were examined again, and stay, because no new rule decides their cases:
 

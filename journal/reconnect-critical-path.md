@@ -67,6 +67,8 @@ Leads: store a database's cookie in the journal's flush. Write blocks of media l
 
 ## Not built
 
+The first and the last were built later: [flushes](flush-intents.md), [media](media-stored-once.md).
+
 | Option | Reason |
 |---|---|
 | Concurrent fsyncs in place of `syncfs` | The emulated disk does one flush at a time, so only a change of the emulator would show a gain, and no real slow disk was at hand |

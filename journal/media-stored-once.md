@@ -1,0 +1,45 @@
+# Received media is stored once
+
+**Problem.** A clone wrote each photograph into a pack and then into the working directory, and kept both. `compact` frees the first copy, but a compacted device serves no peer that connects to it, and five open bugs concern such a device after a restore of its home.
+
+| Option | Verdict |
+|---|---|
+| Compact each photograph after its checkout | Rejected. It still writes 2.0 bytes per byte, a received rename rebuilds the blocks, a deletion removes the only copy, and every user gets those bugs |
+| Hold blocks in memory until the checkout | Rejected. Other processes would not see them, and a kill would lose a long download |
+| A block location in the working file, by its path | Rejected. Every rename, deletion and save would have to update it first |
+| Decrypt into a file in the home, and make the working file a hard link of it | Chosen. Only this one was built |
+
+The link is what keeps the rest simple. The path in the home never changes, so the root stays *complete*, and the block engine, sites, bundles, `cat` and `export` are unchanged.
+A deletion or a save by rename leaves the bytes where blocks would be, and a backup of the home has them. Only a write in place destroys them, and each read detects that by the block's id.
+[The specification](../docs/specification/storage.md#plain-files) has the steps.
+
+## Results
+
+A clone of photographs of 1 to 4.4 MB on 2 cores, on ext4 and a loaded machine. Single runs, and every file was compared. Written bytes are the kernel's count for the process.
+
+| Photographs | Written per byte | Kept per byte | CPU s |
+|---|---|---|---|
+| 20 | 2.07 → 1.07 | 2.04 → 1.03 | 0.19 → 0.20 |
+| 200 | 2.03 → 1.03 | 2.01 → 1.01 | 1.85 → 1.34 |
+| 200, by a daemon | → 1.03 | → 1.02 | → 1.4 |
+| 1,000 | 2.03 → 1.04 | 2.00 → 1.01 | 7.0 → 5.5 |
+
+The goal was 1.1. In a run of the main job with 29 daemons, the camps' devices linked their received photographs too.
+`stored_once.rs` passed once with a power loss at every call of a download; by default it tries every 17th.
+
+## Costs and limits
+
+- **An edit in place** leaves the previous version only on other holders. The device acknowledges the root before that, as a device does before an eviction.
+- **A local rename or copy** makes the device a custodian, which writes the blocks after all.
+- **Deleting the working file frees nothing** until `evict`. The total is never more than before.
+- **Copying a backup over the home** writes the working files too, and undoes an uncommitted edit in place. Only the manual guards against that.
+- **Stored twice:** an update of an existing file, anything under 1 MiB, a file that comes from a neighbour before a relay holds it, a home on another file system, FAT, and Windows, whose link counts are not read. macOS was not run.
+- The budget of disk space still counts a wanted file twice.
+
+## Wrong guesses and failures
+
+- A streamed manifest is written while the wants are computed, so each missed the other, and some photographs were stored twice. Both now write first and look afterwards.
+- Removing the home's link changes the working file's ctime, so a commit skipped an edited photograph as being written. The link now goes once the commit has read its files.
+- Power loss tears an unflushed plain file, and the sync that found this ended without the file. It now computes the wants again, once.
+- Moving a base into a pack needed space that a full disk lacked. Such an edit is now committed without a base.
+- The link count seemed to tell an edit from damage ([media14-2](bugs/media14-2.md)), and seemed to exclude an unread link ([media14-1](bugs/media14-1.md)).

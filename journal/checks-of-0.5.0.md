@@ -18,6 +18,14 @@ Each build ran one or two fleets of each of these, and a site with one daemon of
 | Build | Seeds from | Fleets | Commands | Kills | Power losses | Lost machines | Purges | Acknowledged uploads | Violations |
 |---|---|---|---|---|---|---|---|---|---|
 | 4c2e4a63 | 14600 | 12 | 8,442 | 1,473 | 384 | 11 | 22 | 375 | 0 |
+| 73a78817 | 14800 | 11 | 9,221 | 1,407 | 405 | 6 | 20 | 383 | **1** |
+
+No run has a change of the product after 73a78817, such as the later fixes of media stored once.
+
+**stall14-1 is open, and has no script.** With `transfers --bucket --power-loss` and seed 14850, a daemon reported 6 blocks as not held for 90 s. They are the first version of a file whose purge it had not approved yet.
+The relay had declined that root, and the other devices had withdrawn both roots of the file, but this device had withdrawn only the second. `release approve` ended the report. No work was unsent, and no device was called safe.
+Before that, the device had lost power after a killed `release approve`, and the daemons had committed the file's time again concurrently with the purge. Which of those it takes is unknown.
+stall13-1 also had a declined root, a pending purge and power losses, so its fix may have missed the cause.
 
 ### Finds
 
@@ -37,8 +45,11 @@ Each build ran one or two fleets of each of these, and a site with one daemon of
 | media14-2: received media that is edited in place and then deleted counted as damage | Directed and random cases | Fixed |
 | media14-3: a restore that overwrites the home's files in place destroys an uncommitted edit of received media | Directed cases | A limit, in the manual |
 | export14-1: an export into an empty mount point failed only at its end | Directed cases | Fixed |
+| stall14-1: a purged version counts as unsent until the purge is approved | `--power-loss` | **Open**; see above |
 | site14-1: followers downloaded nothing for 85 s after their leader lost its route | Neighbours, below | Now 1 to 15 s |
 | site14-2: a leader that ran 30 ms of every 1.1 s kept a follower's file unsent for over 70 s | The same | Now 4 to 7 s |
+
+The checks of media stored once below missed four bugs that a later code review found, among them purged cleartext that stayed in a home.
 
 ### Earlier runs of `gannet-check`
 
@@ -119,7 +130,8 @@ Apart from site14-1 and site14-2, that cost at most 6 s. A neighbour that lies i
 | 5554841d, erasure in a spool | Another test bounds the space after sealing, though not after faults. The run above covers those once. |
 | 49a477a9, an absent leader costs a quarter of a round trip and not 40 ms | A new rule, stated as exactly |
 | 4012d2dd, a relay that skips streams | Deleted with the support of 0.2.0. A relay that never answers keeps its test. |
-| caf254db, 3d068f2a, 547746b8, 3acc6eda, 548ac62b | As strict or stricter |
+| caf254db, 3d068f2a, 547746b8, 3acc6eda, 548ac62b, 4a8a713c, ef7ea891, cf9e3830, 773647d1, f1090b44, 5e4d9b5a | As strict or stricter |
+| f0ab1e7f, a planted fault accepts any violation | **Looser**: it no longer shows that the bound on live versions can fail |
 | 1c148353, power loss at every 17th call of a download and not every 5th | **Looser**. `GANNET_EVERY_FAULT` runs them all. |
 | 3dc19153, sim13-6 no longer ran on simulated Windows | **Objection.** That variant is back. |
 
@@ -146,7 +158,7 @@ No run of this part has the commits after 72a462bc.
 | bucket13-3: after a kill, `relay flush` took over 25 s seven times, and over 180 s once | `--bucket` | Fixed, and [timed again](object-storage.md#faults); see below |
 | [hold13-1](bugs/hold13-1.md): beside a hold rule, a killed commit kept a device pending for good | `transfers` | Fixed |
 | [verify13-1](bugs/verify13-1.md), [feed13-1](bugs/feed13-1.md): false reports of damage, and an incomplete list of unheld files | `safe_verdict_load.py` | Fixed |
-| stall13-1: a daemon left an earlier version unsent for 90 s | `transfers --power-loss`, seed 1601 | A [probable cause](bugs/stall13-1.md) is fixed; see below |
+| stall13-1: a daemon left an earlier version unsent for 90 s | `transfers --power-loss`, seed 1601 | A [possible cause](bugs/stall13-1.md) is fixed, but stall14-1 resembles it; see below |
 | A policer with loss was slower than on 0.4.0 | Links | Fixed |
 | One `sync` ended by a signal, with no output, just after a pause | `--power-loss`, seed 1001 | **Unexplained**; see below |
 

@@ -56,6 +56,8 @@ and the relay divided the download among connections that had nothing to receive
 
 ## The goals for camps, ships and bad links
 
+[A later table](camps-and-bad-links.md#every-goal) supersedes this one, and covers the items 2 and 5 below.
+
 | Case | Goal | Verdict | What stands in the way |
 |---|---|---|---|
 | Work time at p99, every group | 1.5 floors plus 100 ms | Ships without media held it after their first window. **Missed** in camps and with media. The storm was not run again | A single device misses it on a camp's link too. In camps, 41% of the time was a wait for a CPU |

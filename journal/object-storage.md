@@ -19,7 +19,7 @@ A row with † was not measured again after the [copies of the spool](spool-copi
 | From the start on an empty machine until a repository of 20 GB is cloned, in a bucket of 80; 800 TB | 10 hours or more | 4.9 to 6.0; 10 to 11 s | 60 s, whatever the total | |
 | The same for a repository of 200 GB; of 1 TB | | 13 to 14; 56 to 71 s | 60 s | **Missed above about 0.9 TB.** The index has one writer, and 1 TB are 4 million rows and 30 CPU s. Serving operations before the content is indexed was not built. |
 | Content that devices upload again | All | That of the last 5 minutes | The lost spool's | |
-| Ingest through the network, on 8 volumes of 200 MB/s | 141 MB/s | 549 to 698 MB/s, on an idle machine | 1,200 | **Not shown.** The load generator created its files on one saturated thread, while the relay used 2.4 of 8 cores. |
+| Ingest through the network, on 8 volumes of 200 MB/s | 141 MB/s | 549 to 698 MB/s, on an idle machine | 1,200 | **Not shown.** The load generator created its files on one saturated thread, while the relay used 2.4 of 8 cores. `ingest.toml` now has four such loads, and was not run on an idle machine again. |
 | Disk reads of a cold catch-up of 1,890 segments | 1,950 | 14 to 16, with a warm index and within the log's last tenth | 20 | **Missed for older segments,** which cost a read each, and † right after a start: 75 to 101, for the repositories' states. |
 | Erasing one file beside 100 million entries | A scan of the index | 0.9 s, 5 reads and 4 writes | Only its packs | |
 | 100 million index entries | | 59 bytes each; 146 MB of memory, and 760 MB while it seals 277 MB into a bucket in memory. Scaled to 800 TB, 3.0 TB of disk with a spool of four days. | 4 TB and 64 GB | |
@@ -134,6 +134,7 @@ On MinIO of 2025-01-20, a relay sealed 155 MB, purged a file, copied its spool, 
 | A kill and torn power loss at each write to the bucket of a purge and a flush, with and without its effect | Nothing lost, nothing purged left (a process test) |
 | The same workload with 29 daemons, with two kills of the relay | No violation. Each restart took 21 s, which the check of the bucket spent in a request that hung. A start now waits 5 s for a bucket that it does not need. |
 | `gannet-check --bucket`: `transfers` with a spool age of 12 s; with `--power-loss`, twice; `disks`; `field` from a 0.4.0 relay | 307; 295 and 637; 537; 279 kills. One violation, on a device: [purge14-1](bugs/purge14-1.md). The last three ran after its fix. |
+| Again at `9371b5ab`: `transfers --bucket` with and without `--power-loss`, and the 29 daemons with their faults, releases and two kills | 642 and 390 kills, 17 lost machines and 21 purges; 43 faulty requests. No violation. |
 | 100 kills, 85 of them during a `relay flush`, each followed by a start and a flush | 0.2 s at the median, and at most 1.2 s. So bucket13-3 did not return. Twice the start warned of a truncated spool file, which the killed process had just emptied. |
 | An outage of 61 minutes: connections are refused, and from the 30th minute on every request hangs | All 444 files of 200 kB reached a second device, with 40 to 136 MB of RSS. The spool was uploaded 27 s after the end, and a relay that was rebuilt then served all files. It ran on the first version of the spool's copies. |
 | An outage of 51 minutes in which every request hangs, with a file of 200 kB synced every 10 s | All 299 syncs succeeded, with 40 to 99 MB of RSS. The spool was uploaded 12 s after the end, and a relay that was rebuilt then served all files. It ran on the first version of the rebuild. |

@@ -34,6 +34,7 @@ The goal was 1.1. In a run of the main job with 29 daemons, the camps' devices l
 - **Deleting the working file frees nothing** until `evict`. The total is never more than before.
 - **Copying a backup over the home** writes the working files too, and undoes an uncommitted edit in place. Only the manual guards against that.
 - **Stored twice:** an update of an existing file, anything under 1 MiB, a file that comes from a neighbour before a relay holds it, a home on another file system, FAT, and Windows, whose link counts are not read. macOS was not run.
+- **A claim to a remote** costs a `stat` of each linked file of the repository, which is not measured. It detects an edit by the modification time, so one that restores that time is found only by a read or `verify`. `touch` makes a file stored twice.
 - The budget of disk space still counts a wanted file twice.
 
 ## Wrong guesses and failures
@@ -43,3 +44,5 @@ The goal was 1.1. In a run of the main job with 29 daemons, the camps' devices l
 - Power loss tears an unflushed plain file, and the sync that found this ended without the file. It now computes the wants again, once.
 - Moving a base into a pack needed space that a full disk lacked. Such an edit is now committed without a base.
 - The link count seemed to tell an edit from damage ([media14-2](bugs/media14-2.md)), and seemed to exclude an unread link ([media14-1](bugs/media14-1.md)).
+- A review found four more faults, all from treating a former working file as the store's own. A root that shared blocks with an overwritten file stayed complete. An overwritten version was claimed to a peer. An equal file inherited the mode and owner of a deleted one. A purge left content that had been written into another root's file.
+  Now a loss rechecks the other roots, a file is linked once, and claims and erasures first replace modified files by their intact blocks. An erasure does that for unlinked files too.

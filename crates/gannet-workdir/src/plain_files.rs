@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use gannet_core::is_media_path;
+use gannet_core::{BlockId, is_media_path};
 use gannet_local::{FileEntry, Tree};
 use gannet_model::{BlockContent, TreePath};
 use gannet_platform::{
@@ -108,17 +108,26 @@ impl Workdir {
             && (self.repository).link_plain_file(content, entry.size, &path)?)
     }
 
+    /// Tells the block store that the plain file of `content` is staged, with its final modification time.
+    pub(super) fn record_plain_link(&self, content: &BlockContent) -> Result<()> {
+        let store = self.repository.get_device().get_block_store()?;
+        Ok(store.record_plain_link(&self.repository.get_id(), &content.root)?)
+    }
+
     /// Returns whether the block store has a link of the file at `path`, which has `inode`.
     pub(super) fn has_plain_link(&self, path: &str, inode: u64) -> bool {
+        let record = self.state.get_record(&TreePath::new_unchecked(path));
+        (record.ok().flatten())
+            .and_then(|record| record.content.get_root())
+            .is_some_and(|root| self.is_plain_file(&root, inode))
+    }
+
+    /// Returns whether the plain file of `root` has `inode`.
+    pub(super) fn is_plain_file(&self, root: &BlockId, inode: u64) -> bool {
         let find_node = || {
-            let record = self
-                .state
-                .get_record(&TreePath::new_unchecked(path))
-                .ok()??;
             let store = self.repository.get_device().get_block_store().ok()?;
             let directory = Directory::open(&store.get_plain_directory(&self.repository.get_id()));
-            let name = record.content.get_root()?.to_string();
-            directory.ok()?.get_node(&name).ok()?
+            directory.ok()?.get_node(&root.to_string()).ok()?
         };
         matches!(find_node(), Some(Node::File(stat)) if stat.inode == inode)
     }

@@ -52,7 +52,7 @@ impl LocalRepository {
     pub fn link_plain_file(&self, content: &BlockContent, size: u64, path: &Path) -> Result<bool> {
         let (id, store) = (self.get_id(), self.get_device().get_block_store()?);
         let parts = store.list_plain_parts(&id, &content.root)?;
-        if parts.is_empty() {
+        if parts.is_empty() || !store.can_link_plain_file(&id, &content.root)? {
             return Ok(false);
         }
         let opened = Directory::open(&store.get_plain_directory(&id))
@@ -65,7 +65,6 @@ impl LocalRepository {
         };
         let write_chunk = |offset, chunk: &[u8]| {
             let mut stored = vec![0; chunk.len()];
-            // A file that was checked out before may be read-only now.
             if file.read_exact_at(&mut stored, offset).is_ok() && stored == chunk {
                 return Ok(());
             }

@@ -312,12 +312,17 @@ impl<'a> Stager<'a> {
         directories: &mut DirectoryCache,
     ) -> Result<FileStat, ContentError> {
         let (NewFile { entry, name, .. }, (task, old)) = (new, new.job);
-        let moved = (old
-            .is_none()
-            .then(|| self.installer.take_moved_file(entry, name)))
+        let moved = (old.is_none().then(|| {
+            self.installer.take_moved_file(entry, name, |inode| {
+                (entry.content.get_root())
+                    .is_some_and(|root| self.workdir.is_plain_file(&root, inode))
+            })
+        }))
         .flatten();
         let is_moved = moved.is_some();
-        let existing = moved.or_else(|| self.take_plain_file(new));
+        let plain = moved.is_none().then(|| self.take_plain_file(new)).flatten();
+        let is_plain = plain.is_some();
+        let existing = moved.or(plain);
         let has_content = existing.is_some();
         let create_file = || {
             let file = existing.map_or_else(
@@ -345,8 +350,12 @@ impl<'a> Stager<'a> {
                 &new.inheritance.earlier_bases,
             );
         }
-        self.finish_file(new, file, is_moved)
-            .map_err(ContentError::Output)
+        let staged = (self.finish_file(new, file, is_moved)).map_err(ContentError::Output)?;
+        if is_plain && let Some(Content::Blocks(content)) = &new.content {
+            (self.workdir.record_plain_link(content))
+                .map_err(|error| ContentError::Output(std::io::Error::other(error)))?;
+        }
+        Ok(staged)
     }
 
     /// Returns the staged file, if the block store's own file could become that. After an error, copying it reports the cause.

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::{FileExt, MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
@@ -225,6 +225,77 @@ fn file_that_arrives_beside_an_update_is_stored_once_and_protected() {
 }
 
 #[test]
+fn file_that_shares_overwritten_blocks_is_fetched_again() {
+    let Fixture {
+        author,
+        reader,
+        content,
+        relay,
+        ..
+    } = &mut Fixture::new();
+    let similar = [b"another header", &content[100..]].concat();
+    author.write_file("b.jpg", &similar);
+    sync_all(&[author, reader]);
+    overwrite_in_place(reader, PATH, SIZE / 2, b"edited");
+    reader.run_ok(&["sync"]);
+    relay.kill();
+    assert!(reader.run_ok(&["cat", "b.jpg"]).stdout == similar);
+}
+
+#[test]
+fn overwritten_version_is_not_claimed_falsely() {
+    let Fixture {
+        author,
+        reader,
+        content,
+        relay,
+        ..
+    } = &mut Fixture::new();
+    overwrite_in_place(reader, PATH, SIZE / 2, b"edited");
+    relay.kill();
+    let (_server, url) = reader.serve();
+    author.run(&["sync", &url]);
+    author.run(&["evict", PATH, "--trust-device"]);
+    // The claim is true only if `author` has sent the overwritten block again.
+    let has_content = |device: &Device| device.run(&["cat", PATH]).stdout == *content;
+    assert!(has_content(author) || has_content(reader));
+}
+
+#[test]
+fn equal_file_does_not_inherit_the_mode_of_a_deleted_one() {
+    let Fixture {
+        author,
+        reader,
+        content,
+        ..
+    } = &Fixture::new();
+    let read_mode = |path| reader.directory.join(path).metadata().unwrap().mode();
+    let expected = read_mode(PATH);
+    fs::set_permissions(
+        reader.directory.join(PATH),
+        fs::Permissions::from_mode(0o606),
+    )
+    .unwrap();
+    author.remove_file(PATH);
+    sync_all(&[author, reader]);
+    author.write_file("b.jpg", content);
+    sync_all(&[author, reader]);
+    assert_eq!(read_mode("b.jpg"), expected);
+}
+
+#[test]
+fn purge_erases_content_that_was_written_into_another_plain_file() {
+    let Fixture { reader, other, .. } = &Fixture::new();
+    overwrite_in_place(reader, PATH, 0, &generate_bytes(2, 3 * SIZE));
+    fs::rename(reader.directory.join(PATH), reader.directory.join("c.jpg")).unwrap();
+    sync_all(&[reader, other]);
+    other.run_ok(&["purge", "c.jpg"]);
+    sync_all(&[other, reader]);
+    reader.run_ok(&["release", "approve", "--all"]);
+    assert_eq!(list_plain_files(reader), [] as [PathBuf; 0]);
+}
+
+#[test]
 fn equal_files_are_independent() {
     let Fixture { author, reader, .. } = &Fixture::new();
     let content = generate_bytes(2, SIZE);
@@ -257,6 +328,7 @@ fn received_renames_keep_the_one_copy() {
         fs::rename(author.directory.join(source), author.directory.join(target)).unwrap();
         sync_all(&[author, reader]);
         assert!(reader.read_file(path).as_ref() == Some(content));
+        assert_safe(reader);
         assert_stored_once(reader, path);
     }
 }

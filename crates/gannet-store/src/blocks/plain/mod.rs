@@ -8,7 +8,7 @@
 mod arrival;
 mod rows;
 
-use std::{collections::HashSet, fmt::Debug, fs, io, path::PathBuf};
+use std::{collections::HashSet, fmt::Debug, fs, io, path::PathBuf, time::UNIX_EPOCH};
 
 use gannet_core::{BlockId, PeerKey, RepositoryId, block::VerifiedBlock};
 use gannet_platform::{
@@ -22,6 +22,19 @@ use super::{BlockStore, BlockUsage, ScrubReport, index};
 use crate::{ReachableBlocks, StoreError, error::IoContext};
 
 const DIRECTORY_NAME: &str = "media";
+
+/// Returns the modification time in nanoseconds, or 0 if it is out of range.
+fn get_mtime(metadata: &vfs::Metadata) -> i64 {
+    (metadata.modified)
+        .and_then(|time| {
+            time.duration_since(UNIX_EPOCH)
+                .ok()?
+                .as_nanos()
+                .try_into()
+                .ok()
+        })
+        .unwrap_or(0)
+}
 
 /// A block of a plain file's tree, and the range of the content in and below it.
 #[derive(Clone, PartialEq, Eq)]
@@ -71,6 +84,54 @@ impl BlockStore {
         root: &BlockId,
     ) -> Result<Vec<(PlainPart, u64)>, StoreError> {
         self.read_plain_rows(|connection| rows::list_present(connection, repository, root))
+    }
+
+    /// Returns whether the plain file of `root` has never been a working file, whose mode and owner it would still have.
+    pub fn can_link_plain_file(
+        &self,
+        repository: &RepositoryId,
+        root: &BlockId,
+    ) -> Result<bool, StoreError> {
+        self.read_plain_rows(|connection| rows::can_link(connection, repository, root))
+    }
+
+    /// Records that the plain file of `root` is about to become a working file, with its present modification time.
+    pub fn record_plain_link(
+        &self,
+        repository: &RepositoryId,
+        root: &BlockId,
+    ) -> Result<(), StoreError> {
+        let path = self.get_plain_path(repository, root);
+        let mtime = get_mtime(&vfs::metadata(&path).with_path("inspect", &path)?);
+        (self.get_index()).write_recomputable(|connection| {
+            rows::set_linked_mtime(connection, repository, root, mtime)
+        })
+    }
+
+    /// Replaces with their intact blocks the plain files that were modified as working files, and those
+    /// working files' former links that have at most `max_link_count` names. Returns whether there was any.
+    pub(crate) fn pack_modified_plain_files(
+        &self,
+        repository: &RepositoryId,
+        max_link_count: u64,
+    ) -> Result<bool, StoreError> {
+        let mut linked =
+            self.read_plain_rows(|connection| rows::list_linked_roots(connection, repository))?;
+        linked.retain(|(root, mtime)| {
+            !vfs::metadata(self.get_plain_path(repository, root)).is_ok_and(|metadata| {
+                get_mtime(&metadata) == *mtime && metadata.link_count > max_link_count
+            })
+        });
+        for (root, _) in &linked {
+            match self.pack_plain_files(repository, &[*root]) {
+                Err(error) if error.is_out_of_space() => self.check_plain_file(repository, root)?,
+                result => result?,
+            }
+        }
+        if !linked.is_empty() {
+            self.remove_dropped_plain_files()?;
+        }
+        Ok(!linked.is_empty())
     }
 
     /// Moves into the packs every plain file that has a block at or below one of `roots`.
@@ -151,6 +212,8 @@ impl BlockStore {
         if self.get_options().plain_file_hooks.is_none() {
             return Ok(false);
         }
+        // A former working file may have the content of any other file, also of a purged one.
+        let has_packed = self.pack_modified_plain_files(repository, 1)?;
         // It is listed first, since a file is created after its rows.
         let directory = self.get_plain_directory(repository);
         let names = match fs::read_dir(&directory) {
@@ -176,7 +239,7 @@ impl BlockStore {
             result => result?,
         }
         self.remove_dropped_plain_files()?;
-        Ok(!unused.is_empty())
+        Ok(has_packed || !unused.is_empty())
     }
 
     /// Returns what the plain files of `repository` hold.
@@ -316,12 +379,15 @@ impl BlockStore {
         self.forget_roots(repository, &[*root])?;
         let metadata = vfs::metadata(self.get_plain_path(repository, root));
         if metadata.is_ok_and(|metadata| metadata.link_count > 1) {
-            return self.drop_plain_files(repository, &[*root]);
+            self.drop_plain_files(repository, &[*root])?;
         }
         // The rest of a download that power loss has torn need not be fetched again.
         self.get_index().write(|connection| {
-            (lost_ids.iter())
-                .try_for_each(|id| rows::set_length(connection, repository, id, None).map(drop))
+            for id in &lost_ids {
+                rows::set_length(connection, repository, id, None)?;
+            }
+            // Other roots may share the lost blocks.
+            index::record_loss(connection, repository)
         })
     }
 

@@ -10,11 +10,14 @@ use crate::{
 };
 
 /// `plain_blocks` has each known block of the tree of `root`. Only a data block that is in the file has a `length`.
+/// The row of a root has `linked_mtime`, in nanoseconds, once its file has become a working file.
 pub(crate) const PLAIN_UPGRADE: &str = "
     CREATE TABLE plain_blocks (
         repository INTEGER NOT NULL, id BLOB NOT NULL, root BLOB NOT NULL, key BLOB NOT NULL,
-        offset INTEGER NOT NULL, size INTEGER NOT NULL, length INTEGER, PRIMARY KEY (repository, id)) WITHOUT ROWID;
+        offset INTEGER NOT NULL, size INTEGER NOT NULL, length INTEGER, linked_mtime INTEGER,
+        PRIMARY KEY (repository, id)) WITHOUT ROWID;
     CREATE INDEX plain_blocks_by_root ON plain_blocks (repository, root);
+    CREATE INDEX plain_blocks_linked ON plain_blocks (repository, linked_mtime) WHERE linked_mtime IS NOT NULL;
 ";
 
 /// Appends to `$head` the condition on the repository with the id `?1`, and `$tail`.
@@ -52,7 +55,7 @@ pub(super) fn insert_parts(
 ) -> Result<(), StoreError> {
     let number = get_repository_number(connection, repository)?;
     let mut insert = connection.prepare_cached(
-        "INSERT OR IGNORE INTO plain_blocks VALUES (?1, ?2, ?3, ?4, ?5, ?6, NULL)",
+        "INSERT OR IGNORE INTO plain_blocks VALUES (?1, ?2, ?3, ?4, ?5, ?6, NULL, NULL)",
     )?;
     for (root, part) in parts {
         insert.execute((number, part.id.0, root.0, part.key, part.offset, part.size))?;
@@ -148,6 +151,43 @@ fn query_roots(
         .prepare_cached(select)?
         .query_map([repository.0], |row| row.get(0).map(BlockId))?
         .collect::<Result<_, _>>()?)
+}
+
+/// Returns the roots whose files have become working files, each with its `linked_mtime`.
+pub(super) fn list_linked_roots(
+    connection: &Connection,
+    repository: &RepositoryId,
+) -> Result<Vec<(BlockId, i64)>, StoreError> {
+    let mut select = connection.prepare_cached(in_repository!(
+        "SELECT id, linked_mtime FROM plain_blocks INDEXED BY plain_blocks_linked",
+        "AND linked_mtime IS NOT NULL"
+    ))?;
+    let rows = select.query_map([repository.0], |row| {
+        Ok((BlockId(row.get(0)?), row.get(1)?))
+    })?;
+    Ok(rows.collect::<Result<_, _>>()?)
+}
+
+pub(super) fn can_link(
+    connection: &Connection,
+    repository: &RepositoryId,
+    root: &BlockId,
+) -> Result<bool, StoreError> {
+    let select = in_repository!(
+        "SELECT 1 FROM plain_blocks",
+        "AND id = ?2 AND linked_mtime IS NULL"
+    );
+    Ok((connection.prepare_cached(select)?).exists((repository.0, root.0))?)
+}
+
+pub(super) fn set_linked_mtime(
+    connection: &Connection,
+    repository: &RepositoryId,
+    root: &BlockId,
+    mtime: i64,
+) -> Result<(), StoreError> {
+    let update = in_repository!("UPDATE plain_blocks SET linked_mtime = ?3", "AND id = ?2");
+    Ok(_ = (connection.prepare_cached(update)?).execute((repository.0, root.0, mtime))?)
 }
 
 /// Records whether `block` is in its file, and returns whether it has a row.

@@ -77,7 +77,7 @@ Traces of the controller on an emulated link that carries 23.5 MB/s of streams, 
 | The contiguous acknowledged offset, and the bytes sent again | 6 to 40 MB/s, since the offset stalls at a loss and then jumps. The capacity came out as 15 to 29. | 366, 533; 19–20. Earlier up to 6,242. |
 | The bytes in acknowledged packets, and the trial waits for the backlog | 22 to 24 MB/s | 100; 20, in one run |
 | The bytes in lost packets | Retransmissions had shown 60% loss for seconds after the link was free | 390 to 726 in five runs; 19 |
-| **A probe above the capacity cannot lower it** | Under the limit an overflow delivers only 19 to 21 MB/s. The second measurement therefore disagreed, a third overflow followed, and the limit ended at 75% of the link. | 112, 120; 21 |
+| **A probe above the capacity cannot lower it** | Under the limit an overflow delivers only 19 to 21 MB/s. The second measurement therefore disagreed, a third overflow followed, and the limit ended at 75% of the link. | 112, 120; 21. On an idle machine 111 to 114. |
 
 The wrong guess was that the backlog was the only cause.
 **One case still misses:** with 500 downloads that start in the same instant, pulls take 95 ms at the median and 2.4 s at p99 on an idle machine, before the last row. On a loaded one the median was 1.7 s, and the trial failed.

@@ -6,7 +6,7 @@ Does one relay serve 60,000 reconnects in ten minutes, at what load does it give
 Their steal time ranged from 0 to 44%. Builds had no LTO.
 
 `gannet-bench` could not drive this rate, and 60,000 real daemons need about 2,000 cores. So `gannet-relay-load` got [groups of in-memory daemons](../docs/relay-load.md#storms) with the production driver and transport.
-They have no site protocol and no remembered link, so each downloads for itself, starts slowly, and writes to no disk. A sync counts as finished even if the relay refused its files; the generator should check that.
+They have no site protocol and no remembered link, so each downloads for itself, starts slowly, and writes to no disk. A sync counts as finished even if the relay refused its files; the generator now checks that.
 
 ## Result
 
@@ -43,7 +43,7 @@ The kernel's part alone is about 9 ms.
 
 It gives way at about **45 reconnects per core and second,** because the network threads are full. No step waited for the pools. At 1.5 times that load it completes 74% of its peak.
 No acknowledged push was lost; 3 of 26,100 windows ended before their sync, and 152 devices had a late update.
-A real reconnect takes about 19 ms, well beyond the first level of 5 ms, so the turns cannot tell a small sync from a large one, and a refusal delays a push too. Accepting the push and refusing only the pull is the next step.
+A real reconnect takes about 19 ms, well beyond the first level of 5 ms, so the turns cannot tell a small sync from a large one, and a refusal delays a push too. [Admission](relay-overload.md#admission-on-the-cores) followed.
 
 ## Why one relay suffices
 
@@ -53,7 +53,7 @@ A restart already takes too long at 140,000 connections. The full history of 600
 
 ## Every goal
 
-"Before" is the commit at which this work began. Pairs ran in turn on one machine, twice each, with four scenarios at a time and up to 8% steal; a range includes one or two further runs of the later build.
+[The relay's goals](relay-goals.md) has the later figures. "Before" is the commit at which this work began. Pairs ran in turn on one machine, twice each, with four scenarios at a time and up to 8% steal; a range includes one or two further runs of the later build.
 
 | Case | Before | After | Goal | What stands in the way |
 |---|---|---|---|---|
@@ -106,11 +106,11 @@ In the first storm, with 20 million operations, half of one minute's syncs took 
 That points to the limit on the outgoing link, which was not recorded then. Links that are cut lose everything, a stall makes every connection resend, and under a steady load two false alarms confirm each other.
 Now a site that acknowledges nothing does not count, a limit needs two lossy samples, and only a limit that is in force can be confirmed. Two later storms never had a limit.
 
-**That broke `full-link` in two of four runs:** pulls took 0.8 s at the median and 6 s at p99, as they did without any limit. It was found too late to be fixed.
-The probable cause is that the later start leaves a backlog that outlasts the 3 s of draining, so the controller records the loss as unrelated and stays off. Try first to count draining only once the send buffers have emptied, as the incoming direction does.
+**That broke `full-link` in two of four runs:** pulls took 0.8 s at the median and 6 s at p99, as they did without any limit. It was [fixed later](bugs/relay14-1.md).
+The probable cause is that the later start leaves a backlog that outlasts the 3 s of draining, so the controller records the loss as unrelated and stays off.
 
-## Open: a full disk
+## A full disk
 
 A storm with 20 million operations filled the disk, which had 168 MB left at 580 s, since the history is stored twice. From 480 s on, the relay completed 33 to 62 of 100 syncs a second and refused 79,000 connections.
 Waits for a turn took 10 to 50 s **while only 3 of 8 cores were busy,** so the network threads were blocked, probably on the block engine's lock. No acknowledged push was lost.
-The same build did not do that with 8 million operations and room on the disk. It was not profiled, and the larger history is not ruled out as the cause.
+The same build did not do that with 8 million operations and room on the disk. A later profile [found the cause](bugs/relay14-2.md).

@@ -89,3 +89,8 @@ The first read in a repository whose content was deferred still changes the sele
 - QField cannot use the self-signed certificate. A certificate authority that a tablet installs was not built, since it could then sign for any site.
 - A client that downloads from one laptop and uploads to another may double a colleague's features.
 - Two parts of a shapefile with equal record counts are committed one after the other.
+
+## A compacted laptop that is offline
+
+`test_compacted_laptop_merges_offline` failed in 9 of 64 runs, with a conflict and no lost row. Compaction kept a client's base, but dropped a block of the common ancestor of the file's current merge,
+whenever the repository's seed cut that version into two chunks. It now keeps every version of a table that a client has. That costs a pass over the history per compaction, which was not timed.

@@ -17,7 +17,12 @@ mod save;
 mod sets;
 mod state;
 
-use std::{collections::HashMap, path::PathBuf, sync::Arc, time::Instant};
+use std::{
+    collections::{HashMap, HashSet},
+    path::PathBuf,
+    sync::Arc,
+    time::Instant,
+};
 
 use gannet_content::Digest;
 use gannet_core::BlockId;
@@ -203,24 +208,27 @@ impl Editor {
 }
 
 impl FileManager<'_> {
-    /// Returns the roots of the tables that the next upload of some editor is compared and merged with.
+    /// Returns the roots of every version of each table that an editor has. The merge of its next upload may need any of
+    /// them, such as the common ancestor of a file that is already merged, and no remote may be reachable then.
     pub(crate) fn list_editor_roots(&self) -> crate::Result<Vec<BlockId>> {
         let (repository, mut roots) = (self.repository, Vec::new());
         let Ok(entries) = fs::read_dir(get_editors_directory(repository)) else {
             return Ok(roots);
         };
-        let tree = repository.get_tree()?;
+        let mut table_paths = HashSet::new();
         let names = entries.flatten().map(|entry| entry.file_name());
         for id in names.filter_map(|name| u64::from_str_radix(name.to_str()?, 16).ok()) {
             let state = EditorState::open(&get_state_directory(repository, id))?;
             for path in (state.list_paths(None, "%")?.iter()).filter(|path| crate::has_rows(path)) {
                 for ClientBase { base, .. } in state.read_bases(path)?.get_active() {
-                    for version in &base.versions {
-                        let entry = repository.find_version(&tree, &base.source_path, version)?;
-                        roots.extend(entry.and_then(|entry| entry.content.get_root()));
-                    }
+                    table_paths.extend([path.clone(), base.source_path.clone()]);
                 }
             }
+        }
+        if !table_paths.is_empty() {
+            repository.for_each_block_version(|_, path, root, _| {
+                roots.extend(table_paths.contains(path).then_some(root));
+            })?;
         }
         Ok(roots)
     }

@@ -159,6 +159,7 @@ impl Breakdown {
             .filter(|sample| sample.host_load.is_overloaded());
         let subsets = [
             ("all", samples.clone(), false),
+            ("first_window", first_samples().copied().collect(), false),
             ("neither", select(false, false), false),
             ("only_media", select(true, false), false),
             ("only_slow_disk", select(false, true), false),

@@ -115,6 +115,10 @@ impl Timeline {
             add_totals(&mut totals, &self.interpolate_accounts(end_s), 1.0);
             add_totals(&mut totals, &self.interpolate_accounts(start_s), -1.0);
         }
+        // An outage counts as `loss` only when it ends, which also moves time from before these spans.
+        let moved_ms: f64 = totals.values().map(|time_ms| time_ms.min(0.0)).sum();
+        *totals.entry("loss".to_owned()).or_default() += moved_ms;
+        totals.retain(|_, time_ms| *time_ms > 0.0);
         let rest_ms = self.compute_online_ms(window_index, time_s) - totals.values().sum::<f64>();
         totals.insert("outside_sync".to_owned(), rest_ms.max(0.0));
         totals
@@ -201,6 +205,29 @@ fn is_starting_stage(name: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn outage_before_the_window_is_no_share_of_it() {
+        let create_totals = |times_ms: [f64; 3]| {
+            let causes = ["unattributed", "loss", "disk"].map(str::to_owned);
+            causes.into_iter().zip(times_ms).collect()
+        };
+        let timeline = Timeline {
+            periods: vec![OnlinePeriod {
+                open_s: 90.0,
+                start_s: Some(90.0),
+                end_s: None,
+            }],
+            accounts: vec![
+                (90.0, create_totals([90_000.0, 0.0, 0.0])),
+                (91.0, create_totals([0.0, 90_250.0, 750.0])),
+            ],
+            ..Timeline::default()
+        };
+        let totals = timeline.divide_online_time(0, 91.0);
+        assert_eq!([totals["loss"], totals["disk"]], [250.0, 750.0]);
+        assert_eq!(totals.values().sum::<f64>(), 1000.0);
+    }
 
     #[test]
     fn only_online_time_is_divided_and_compaction_keeps_it() {

@@ -708,10 +708,10 @@ def probe_bundles(cluster, alice, bob, carol):
 
 def probe_transports(cluster, alice, bob, carol):
     # A device uses only TCP for a loopback address.
-    run_tool("ip", "address", "add", "10.77.0.1/32", "dev", "lo")
+    run_tool("ip", "address", "add", "10.78.0.1/32", "dev", "lo")
     cluster.relay.host = "0.0.0.0"
-    cluster.relay.restart("--https", "10.77.0.1:443")
-    cluster.relay.url = cluster.relay.url.replace("0.0.0.0", "10.77.0.1")
+    cluster.relay.restart("--https", "10.78.0.1:443")
+    cluster.relay.url = cluster.relay.url.replace("0.0.0.0", "10.78.0.1")
     bob.require_success("remote", "set", bob.get_json("remote", "list")["remotes"][0]["name"], "--url", cluster.relay.url)
     for rules in ("udp dport 7440 drop", "tcp dport 7440 drop", "udp dport 7440 drop; tcp dport 7440 drop"):
         content = alice.write_file("a.bin", 300_000)
@@ -818,12 +818,12 @@ def probe_daemon(cluster, alice, bob, carol):
 
 def probe_discovery(cluster, alice, bob, carol):
     run_tool("ip", "link", "add", "camp0", "type", "veth", "peer", "name", "camp1")
-    run_tool("ip", "address", "add", "10.77.0.1/24", "dev", "camp0")
+    run_tool("ip", "address", "add", "10.78.0.1/24", "dev", "camp0")
     for interface in ("camp0", "camp1"):
         run_tool("ip", "link", "set", interface, "up")
     cluster.relay.stop()
     for device in (alice, bob, carol):
-        device.start_daemon("--listen", "10.77.0.1:0")
+        device.start_daemon("--listen", "10.78.0.1:0")
     alice.write_file("a.bin", 300_000)
     cluster.observe("DA-6 daemons find each other", wait_until(lambda: bob.read_file("a.bin") and carol.read_file("a.bin")))
     cluster.relay.restart()

@@ -1,4 +1,4 @@
-//! JPEG files of one colour, which their previews must have too.
+//! JPEG files of random tiles with a left margin of one colour, which their previews must have too.
 
 use jpeg_encoder::{ColorType, Encoder};
 use zune_jpeg::{JpegDecoder, zune_core::bytestream::ZCursor};
@@ -11,6 +11,8 @@ pub const PHOTOGRAPH_EXTENSION: &str = "jpg";
 pub const PHOTOGRAPH_BASE_SIZE: usize = 300_000;
 const WIDTH: u16 = 320;
 const HEIGHT: u16 = 240;
+const TILE_SIDE: usize = 8;
+const MARGIN_TILE_COUNT: usize = 4;
 /// What two JPEG compressions can add to one component of a colour.
 const COLOUR_TOLERANCE: u8 = 8;
 
@@ -27,7 +29,16 @@ pub fn has_colour(version: &Version, colour: [u8; 3]) -> bool {
 
 /// Overwrites the start of `bytes` with the image of `version`. The line with its path stays, as a comment segment.
 pub fn write_image(version: &Version, bytes: &mut [u8]) {
-    let pixels = get_colour(version).repeat(usize::from(WIDTH) * usize::from(HEIGHT));
+    // Images of one colour would share encoded bytes, so a gateway would take one for an edit of another.
+    let colour = get_colour(version);
+    let mut stream = blake3::Hasher::new().update(&colour).finalize_xof();
+    let mut pixels = Vec::new();
+    for _ in 0..usize::from(HEIGHT) / TILE_SIDE {
+        let mut tiles = [colour; WIDTH as usize / TILE_SIDE];
+        stream.fill(tiles[MARGIN_TILE_COUNT..].as_flattened_mut());
+        let row = tiles.map(|tile| tile.repeat(TILE_SIDE)).concat();
+        pixels.extend(row.repeat(TILE_SIDE));
+    }
     let mut image = Vec::new();
     (Encoder::new(&mut image, 90).encode(&pixels, WIDTH, HEIGHT, ColorType::Rgb))
         .expect("the pixels match the dimensions");
@@ -39,9 +50,9 @@ pub fn write_image(version: &Version, bytes: &mut [u8]) {
     bytes[..length].copy_from_slice(&head[..length]);
 }
 
-/// Returns the colour of the middle pixel, if `bytes` is a JPEG.
+/// Returns the colour of the middle of the left edge, if `bytes` is a JPEG.
 pub fn read_colour(bytes: &[u8]) -> Option<[u8; 3]> {
-    let pixels = JpegDecoder::new(ZCursor::new(bytes)).decode().ok()?;
-    let (pixels, _) = pixels.as_chunks();
-    pixels.get(pixels.len() / 2).copied()
+    let mut decoder = JpegDecoder::new(ZCursor::new(bytes));
+    let (pixels, (width, height)) = (decoder.decode().ok()?, decoder.dimensions()?);
+    pixels.as_chunks().0.get(height / 2 * width).copied()
 }

@@ -20,7 +20,6 @@ use crate::{
     content::{DELTA_EXTENSION, MARKER, generate_content, identify_content},
     device::Device,
     load::{choose_size, reserve_version},
-    photograph::PHOTOGRAPH_EXTENSION,
     record::{Content, Event, Payload, Request, Version},
     table::{add_row, is_table, read_rows},
 };
@@ -33,6 +32,8 @@ struct LocalFile {
     ancestors: Vec<Version>,
     /// Whether it is an edit that the gateway has not acknowledged.
     is_edited: bool,
+    /// Whether the gateway has served or acknowledged some version of it.
+    has_base: bool,
 }
 
 impl LocalFile {
@@ -86,7 +87,11 @@ impl Client {
             }
             0..25 => self.download_file(host, path, Cut::Never).map(drop),
             // The gateway may have sent the whole file, although the client keeps its earlier copy.
-            25..30 if !has_similar_versions(path) && self.files.contains_key(path) => {
+            // Without a base, the gateway takes that copy for a replacement of the download: gateway15-1.
+            25..30
+                if !has_similar_versions(path)
+                    && self.files.get(path).is_some_and(|file| file.has_base) =>
+            {
                 let length = self.rng.random_range(0..4000);
                 let file = self.files[path].clone();
                 self.download_file(host, path, Cut::InResponse(length))?;
@@ -129,6 +134,7 @@ impl Client {
         let Some(bytes) = bytes else { return Ok(false) };
         let file = self.files.entry(path.to_owned()).or_default();
         file.replace_bytes(bytes, false);
+        file.has_base = true;
         if !has_similar_versions(path) {
             file.ancestors.clear();
         }
@@ -191,7 +197,9 @@ impl Client {
             is_edited: file.is_edited,
         };
         self.record_response(host, path, request, response)?;
-        (self.files.entry(path.to_owned())).and_modify(|file| file.is_edited &= !is_acknowledged);
+        if let Some(file) = self.files.get_mut(path).filter(|_| is_acknowledged) {
+            (file.is_edited, file.has_base) = (false, true);
+        }
         Ok(())
     }
 
@@ -275,5 +283,5 @@ impl Client {
 
 /// Returns whether unrelated versions of `path` share bytes, so that they mislead a gateway about an upload's base.
 fn has_similar_versions(path: &str) -> bool {
-    path.ends_with(DELTA_EXTENSION) || path.ends_with(PHOTOGRAPH_EXTENSION)
+    path.ends_with(DELTA_EXTENSION)
 }

@@ -356,8 +356,19 @@ const MUTATIONS: &[Mutation] = &[
             "    if candidates.len() > 1 {",
             "candidates = vec![live.len() - 1]; if false {",
         ],
-        VIOLATION,
+        RECORD_LOST,
     ),
+    // Most seeds make a needless conflict first.
+    Mutation {
+        name: "directories: supersede no version",
+        path: "gannet-model/src/change.rs",
+        original: "supersedes.extend(base.versions);",
+        replacement: "supersedes.extend(base.versions.into_iter().take(0));",
+        checker: (
+            "run -q -p gannet-sim --bin gannet-sim -- --directories --count 100 --keep-going",
+            "live versions, more than devices",
+        ),
+    },
     simulate_directories(
         "directories: give the plain name to a version other than the base",
         NAMING,

@@ -1,0 +1,1 @@
+"""Compares Gannet with other systems: see compare-peers.py."""

@@ -18,6 +18,9 @@
 | A full scan of the daemon that overlapped the start of an `rm -r` committed its first deletions, here 4 of 500, since only events were debounced. | One failure of `daemon::a_mass_deletion_waits_for_confirmation` under load |
 | `verify` printed "0 errors" after a pack was deleted or truncated, even with the only copy in it, because opening the store had already dropped its blocks. It now reports every root that waits for a repair. | Review, then `files::lost_content` |
 | The daemon's full scans did not count recent deletions, so the retry after a held deletion could commit it. | Review, then `daemon::full_scan_counts_recent_deletions_toward_a_mass_deletion` |
+| `init --relay` and `remote add` stored a URL whose host is `0.0.0.0`, and invitations passed it on. It is now refused where it is entered, not in the parser, since homes that have one must open. | A walk through the guide |
+| A `pin` after a refused `evict` was the first rule, so the device stopped fetching every other file. Now a first `pin` of files that are here restricts nothing. Restricting only after `--no-content` was simpler, but would have ended the use of `pin` after an interrupted clone. | The same |
+| `ls --at` showed erased content as waiting, notices showed `(KEY)` for a device without a name, the refusal of `organization adopt` named no option, and the page required a name to join. | The same |
 
 **A commit deferred a file that the test had closed, in tests only.** `pending_content_is_named_and_never_printed` failed once in 16 loaded runs: the second device received no operation.
 A stale state on the relay was the first suspect. A probe with 24 threads on 6 loaded cores showed instead that the first device had warned "still being written", in 4 of 5,760 syncs, and never a stale answer.

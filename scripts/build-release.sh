@@ -8,6 +8,6 @@ directory=$(mktemp -d)
 trap 'rm -rf "$directory"' EXIT
 git -C "$(dirname "$0")/.." archive "$1" | tar -x -C "$directory"
 cd "$directory"
-CARGO_TARGET_DIR=target CARGO_INCREMENTAL=0 cargo build --quiet --locked --package gannet-cli
+CARGO_TARGET_DIR=target CARGO_INCREMENTAL=0 cargo build --quiet --locked --bin gannet
 install -D --strip target/debug/gannet "$output.tmp"
 mv "$output.tmp" "$output"

@@ -300,6 +300,9 @@ pub fn find_device_hint(error: &DeviceError) -> Option<&'static str> {
         Organization(OrganizationError::NotUnique { .. }) => {
             "run `gannet organization create`, or choose one with --organization NAME"
         }
+        Organization(OrganizationError::CannotAdopt) => {
+            "add --recovery-home DIR with the repository's recovery key; if it has none, run the command on its creator's device"
+        }
         Organization(OrganizationError::InvalidRow { .. }) => {
             "nothing was changed; see `gannet organization import --help`"
         }

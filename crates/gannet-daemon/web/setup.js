@@ -90,7 +90,6 @@ export function JoinRepository() {
         label: "Your name, as members see it",
         hint: isRecovery ? "" : "If the invitation already names you, that name is used.",
         name: "member_name",
-        required: true,
         defaultValue: value.member_name,
       }),
       h(DeviceNameField, { name: value.device_name }),

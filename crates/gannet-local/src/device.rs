@@ -203,6 +203,7 @@ impl LocalDevice {
         options: &InitOptions,
         is_registered: bool,
     ) -> Result<LocalRepository> {
+        (options.remotes.iter()).try_for_each(|remote| RemoteConfig::check_url(&remote.url))?;
         let genesis = GenesisOptions {
             name: options.name.clone(),
             device_name: options.device_name.clone(),

@@ -78,6 +78,11 @@ pub enum LocalError {
     /// Another remote has this name.
     #[error("the repository already has a remote named {name:?} with another pin")]
     DuplicateRemote { name: String },
+    /// A remote's host is `0.0.0.0` or `::`, which a listening server prints.
+    #[error(
+        "the URL's host {host} is a listening address, which other devices cannot connect to; replace it with the server's name or address, or with 127.0.0.1 on the server itself"
+    )]
+    UnspecifiedHost { host: String },
 
     /// A rule of authoring, membership or the history refused the call.
     #[error(transparent)]

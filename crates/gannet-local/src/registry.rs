@@ -111,6 +111,7 @@ impl RepositoryConfig {
     /// Without a `name`, it is named after its address. A remote that has the same name and pin, or
     /// the same address and pin if `name` is `None`, is updated instead and keeps its token.
     pub fn add_remote(&mut self, url: &RemoteUrl, name: Option<&str>) -> Result<&mut RemoteConfig> {
+        RemoteConfig::check_url(url)?;
         let mut remote = RemoteConfig::new(url);
         if let Some(name) = name {
             remote.name = name.to_owned();
@@ -192,6 +193,16 @@ impl RepositoryConfig {
 }
 
 impl RemoteConfig {
+    /// Fails if `url` has an unspecified host. Invitations and announcements would pass it on to other devices.
+    pub fn check_url(url: &RemoteUrl) -> Result<()> {
+        match url.has_unspecified_host() {
+            true => Err(LocalError::UnspecifiedHost {
+                host: url.host.clone(),
+            }),
+            false => Ok(()),
+        }
+    }
+
     /// Returns a remote with no limits that is named after the address in `url`.
     pub fn new(url: &RemoteUrl) -> Self {
         Self {

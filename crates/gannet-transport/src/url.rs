@@ -165,6 +165,11 @@ impl RemoteUrl {
         }
     }
 
+    /// Returns whether the host is `0.0.0.0` or `::`.
+    pub fn has_unspecified_host(&self) -> bool {
+        (self.host.parse::<IpAddr>()).is_ok_and(|address| address.is_unspecified())
+    }
+
     /// Returns `HOST:PORT`, with an IPv6 address in brackets.
     pub fn format_authority(&self) -> String {
         if self.host.contains(':') {

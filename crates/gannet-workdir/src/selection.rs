@@ -12,7 +12,7 @@ use ignore::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Workdir, WorkdirError, ignore::is_ignore_file, space::SelectedFile};
+use super::{FileState, Workdir, WorkdirError, ignore::is_ignore_file, space::SelectedFile};
 use crate::{FileManager, ManageFiles, Result};
 
 pub(super) const SELECTION_EXTENSION: &str = "selection";
@@ -37,6 +37,12 @@ pub struct SelectionRule {
     pub pattern: String,
     /// Whether matching files are selected.
     pub is_pinned: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RuleKind {
+    Pin { sets_pinned_only: bool },
+    Unpin,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -195,9 +201,19 @@ impl FileManager<'_> {
     }
 
     /// Selects the files that match `pattern`, for the next sync to fetch. If this is the first
-    /// rule, then from now on only pinned content is fetched.
+    /// rule, then from now on only pinned content is fetched, unless the matching files are here already.
     pub fn pin(&self, pattern: &str) -> Result<Selection> {
-        self.add_selection_rules(&[pattern.to_owned()], true)
+        let sets_pinned_only = self.get_selection()?.get_rules().is_empty()
+            && (self.repository.get_config()?.defers_content
+                || !self.has_matching_files(pattern)?);
+        self.add_selection_rules(&[pattern.to_owned()], RuleKind::Pin { sets_pinned_only })
+    }
+
+    /// Returns whether some file matches `pattern`, and the content of every such file is here.
+    fn has_matching_files(&self, pattern: &str) -> Result<bool> {
+        let workdir = Workdir::open_configured(self.repository)?;
+        let states = self.get_file_states(&self.list_matching_files(pattern)?, workdir.as_ref())?;
+        Ok(!states.is_empty() && states.iter().all(|state| *state == FileState::Complete))
     }
 
     /// Stops fetching the files that match `pattern`. Those that are already here stay, and are
@@ -217,13 +233,13 @@ impl FileManager<'_> {
                 String::from_iter(path.chars().flat_map(escape))
             ));
         }
-        self.add_selection_rules(&patterns, false)
+        self.add_selection_rules(&patterns, RuleKind::Unpin)
     }
 
     /// Stops fetching the files below `directories` in one step, and ends a deferral of all other content.
     pub fn unpin_directories(&self, directories: &[TreePath]) -> Result<Selection> {
         let patterns = (directories.iter()).map(|path| Selection::format_pattern(path) + "/");
-        self.add_selection_rules(&Vec::from_iter(patterns), false)
+        self.add_selection_rules(&Vec::from_iter(patterns), RuleKind::Unpin)
     }
 
     /// Unpins each new directory that is an unpinned one under another name, as the `selected` files show that are
@@ -279,7 +295,7 @@ impl FileManager<'_> {
         {
             return Ok(false);
         }
-        self.store_selection_rules(&Vec::from_iter(patterns), false)?;
+        self.store_selection_rules(&Vec::from_iter(patterns), RuleKind::Unpin)?;
         Ok(true)
     }
 
@@ -375,15 +391,19 @@ impl FileManager<'_> {
             })?)
     }
 
-    fn add_selection_rules(&self, patterns: &[String], is_pinned: bool) -> Result<Selection> {
-        let selection = self.store_selection_rules(patterns, is_pinned)?;
+    fn add_selection_rules(&self, patterns: &[String], kind: RuleKind) -> Result<Selection> {
+        let selection = self.store_selection_rules(patterns, kind)?;
         self.set_content_deferred(false).map(|()| selection)
     }
 
-    fn store_selection_rules(&self, patterns: &[String], is_pinned: bool) -> Result<Selection> {
+    fn store_selection_rules(&self, patterns: &[String], kind: RuleKind) -> Result<Selection> {
         self.repository
             .try_update_json(SELECTION_EXTENSION, |stored: &mut StoredSelection| {
-                stored.is_pinned_only |= is_pinned && stored.rules.is_empty();
+                let is_pinned = kind != RuleKind::Unpin;
+                stored.is_pinned_only |= kind
+                    == RuleKind::Pin {
+                        sets_pinned_only: true,
+                    };
                 let matcher = compile_patterns(patterns.iter().map(String::as_str))?;
                 let is_unpinned =
                     |path: &String| !is_pinned && find_last_rule(&matcher, path).is_some();

@@ -200,8 +200,8 @@ pub enum DeviceCommand {
     Verify(VerifyArguments),
     /// Hold the content of matching files on this device, from the next sync on
     ///
-    /// A device holds every file until its first `pin`, `unpin` or `evict`. If that is a `pin`, it
-    /// fetches only pinned files from then on. Later rules override earlier ones.
+    /// A device holds every file until its first `pin`, `unpin` or `evict`. If that is a `pin` of files
+    /// that are not here yet, it fetches only pinned files from then on. Later rules override earlier ones.
     Pin(PatternArguments),
     /// Stop fetching the content of matching files; what is here stays until `gannet evict`
     Unpin(PatternArguments),

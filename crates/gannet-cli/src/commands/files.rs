@@ -43,7 +43,12 @@ pub fn list_files(context: &mut Context, arguments: &LsArguments) -> Result<()> 
                 .manage_files()
                 .get_file_states(&entries, workdir.as_ref())?,
         ) {
+            let is_erased = arguments.at.is_some()
+                && (target.repository.manage_files()).is_content_erased(&entry.content)?;
             let (state, remark) = match state {
+                FileState::NotSelected | FileState::Waiting if is_erased => {
+                    ("erased", "  [erased]")
+                }
                 FileState::Complete => ("complete", ""),
                 FileState::NotSelected => ("not_selected", "  [not selected]"),
                 FileState::Waiting => ("waiting", "  [waiting for a holder]"),

@@ -17,6 +17,9 @@ pub fn run_remote_command(context: &mut Context, command: RemoteCommand) -> Resu
     if let RemoteCommand::Announce { url, all: true } = &command {
         return announce_in_all(context, &url.parse()?);
     }
+    if let RemoteCommand::Set { url: Some(url), .. } = &command {
+        RemoteConfig::check_url(&url.parse()?)?;
+    }
     if let RemoteCommand::Set {
         name, all: true, ..
     }

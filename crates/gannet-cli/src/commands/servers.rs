@@ -4,7 +4,6 @@ mod operator;
 
 use std::{
     io::{self, IsTerminal, Write},
-    net::IpAddr,
     sync::mpsc,
     thread,
     time::SystemTime,
@@ -203,12 +202,7 @@ fn explain_cloning(context: &mut Context, url: &RemoteUrl) {
 }
 
 fn explain_unspecified_host(ui: &mut Ui, url: &RemoteUrl) {
-    if !ui.is_json()
-        && url
-            .host
-            .parse::<IpAddr>()
-            .is_ok_and(|address| address.is_unspecified())
-    {
+    if !ui.is_json() && url.has_unspecified_host() {
         ui.print_note(format_args!(
             "On other machines, replace {} in the URL with this machine's name or address.",
             url.host

@@ -92,6 +92,28 @@ fn a_malformed_url_is_refused() {
 }
 
 #[test]
+fn a_url_with_the_unspecified_address_is_not_stored() {
+    let fixture = Fixture::new();
+    let new_directory = fixture.environment.get_path("new");
+    let new_path = new_directory.to_str().unwrap();
+    let remotes = fixture.alice.run_json(&["remote", "list"]);
+    let name = remotes["remotes"][0]["name"].as_str().unwrap();
+    for address in ["0.0.0.0:7447", "[::]:7447"] {
+        let url = &fixture.relay.get_url_at(address);
+        for arguments in [
+            &["init", new_path, "--relay", url][..],
+            &["remote", "add", url],
+            &["remote", "set", name, "--url", url],
+            &["remote", "set", name, "--url", url, "--all"],
+            &["remote", "announce", url],
+        ] {
+            fixture.assert_refused(arguments, 1, "is a listening address");
+        }
+    }
+    assert!(!new_directory.exists());
+}
+
+#[test]
 fn a_malformed_key_is_refused() {
     let fixture = Fixture::new();
     let key = fixture.environment.create_device("bob").get_key();

@@ -387,3 +387,15 @@ fn device_joins_unasked_only_what_its_inviter_grants() {
     ]);
     assert_eq!(bob.read_text("../spam/notes.txt").unwrap(), "spam");
 }
+
+#[test]
+fn notice_of_a_new_member_shows_only_the_key_of_an_unnamed_device() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = ["alice", "bob"].map(|name| environment.create_device(name));
+    alice.run_ok(&["init", "--relay", &relay.url, "--member-name", ""]);
+    let link = create_link(&alice, &["invite", "create", "--name", "bob"]);
+    alice.run_ok(&["sync"]);
+    bob.run_ok(&["join", &link]);
+    (alice.run_ok(&["sync"])).assert_stderr_contains(&format!("added by {:.12}", alice.get_key()));
+}

@@ -138,6 +138,20 @@ fn csv_file_provisions_devices_changes_roles_and_removes_people() {
 }
 
 #[test]
+fn adoption_without_the_recovery_key_names_its_option() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let founder = create_organization(&environment, &relay);
+    let recovery = environment.create_device("recovery");
+    founder.run_ok(&["init", "seals", "--recovery-key", &recovery.get_key()]);
+    (founder.run(&["organization", "adopt", "seals"]))
+        .assert_status(1)
+        .assert_stderr_contains("--recovery-home");
+    let home = recovery.home.to_str().unwrap();
+    founder.run_ok(&["organization", "adopt", "seals", "--recovery-home", home]);
+}
+
+#[test]
 fn creator_leaves_after_a_rotation_and_the_former_key_has_no_power() {
     let environment = Environment::new();
     let relay = environment.start_relay("relay");

@@ -8,9 +8,9 @@ use crate::harness::{
     Device, Environment, Relay, assert_converged, read_files, sync_all, wait_until,
 };
 
-const RELEASES: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
+pub const RELEASES: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
 
-fn extract_fixture(environment: &Environment, release: &str) {
+pub fn extract_fixture(environment: &Environment, release: &str) {
     let archive_path = format!(
         "{}/tests/releases/{release}.tar.gz",
         env!("CARGO_MANIFEST_DIR")
@@ -22,7 +22,7 @@ fn extract_fixture(environment: &Environment, release: &str) {
 }
 
 /// Returns the fixture's device `name`, with its home pointed at its new path and at `relay`.
-fn relocate_device(environment: &Environment, relay: &Relay, name: &str) -> Device {
+pub fn relocate_device(environment: &Environment, relay: &Relay, name: &str) -> Device {
     let mut device = environment.create_device(name);
     let path = device.home.join("repositories.json");
     let Ok(bytes) = fs::read(&path) else {
@@ -62,7 +62,7 @@ fn test_each_release(test: impl Fn(&Environment, &Relay, [Device; 4])) {
     }
 }
 
-fn read_expected(environment: &Environment, name: &str) -> String {
+pub fn read_expected(environment: &Environment, name: &str) -> String {
     let text = fs::read_to_string(environment.get_path("expected").join(name)).unwrap();
     text.trim().to_owned()
 }
@@ -98,7 +98,7 @@ fn collect_records(device: &Device) -> BTreeSet<String> {
 }
 
 /// Returns the released `url`, with its pin and token, at the current address of `relay`.
-fn replace_address(url: &str, relay: &Relay) -> String {
+pub fn replace_address(url: &str, relay: &Relay) -> String {
     let remainder = url.trim().trim_start_matches("gannet://");
     let suffix = &remainder[remainder.find(['/', '?']).unwrap()..];
     format!("gannet://{}{suffix}", relay.get_address())

@@ -15,7 +15,7 @@ use gannet_core::{
 
 pub use self::devices::{DeviceDetails, format_device_label, map_device_details};
 pub use self::disputed::list_disputed_grants;
-pub use self::names::{MemberNames, decrypt_grant_name, decrypt_repository_name};
+pub use self::names::{MemberNames, decrypt_grant_name, decrypt_repository_name, format_device};
 pub use self::role_changes::RoleChanges;
 pub use self::selection::{has_key_prefix, prefer_removable, select_members};
 use crate::{Keyring, Result, history::Effectiveness};

@@ -1,6 +1,9 @@
 //! The names of members, as a device shows them.
 
-use std::collections::{HashMap, HashSet};
+use std::{
+    collections::{HashMap, HashSet},
+    fmt::Display,
+};
 
 use gannet_core::{Body, GrantId, GrantRecord, History, PeerKey, RepositoryState, Role};
 
@@ -75,6 +78,14 @@ impl MemberNames {
     /// Returns the name of `key`, which may be empty.
     pub fn get_name(&self, key: &PeerKey) -> &str {
         self.0.get(key).map_or("", String::as_str)
+    }
+}
+
+/// Returns `name` with the start of `key`, or only the latter if `name` is empty.
+pub fn format_device(name: &str, key: &dyn Display) -> String {
+    match name {
+        "" => format!("{key:.12}"),
+        _ => format!("{name} ({key:.12})"),
     }
 }
 

@@ -5,6 +5,7 @@ mod removal;
 use std::{io, path::Path};
 
 use anyhow::Result;
+pub use gannet::member::format_device;
 use gannet::{DeviceKey, Role};
 use gannet::{
     DeviceSecret, Member, Repository,
@@ -134,15 +135,6 @@ fn print_details(
     {
         "" => Ok(()),
         line => ui.print_line(format_args!("{:27}{line}", "")),
-    }
-}
-
-/// Returns `name` with the start of `key`, which tells devices of the same name apart.
-pub fn format_device(name: &str, key: &DeviceKey) -> String {
-    if name.is_empty() {
-        format!("{key:.12}")
-    } else {
-        format!("{name} ({key:.12})")
     }
 }
 

@@ -4,6 +4,7 @@
 mod faults;
 mod reads;
 mod recovery;
+mod releases;
 mod settings;
 
 use std::{collections::HashSet, fs, path::PathBuf};

@@ -80,6 +80,21 @@ fn tablet_lists_everything_fetches_on_demand_and_evicts() {
 }
 
 #[test]
+fn pin_after_a_refused_eviction_deselects_no_other_file() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice, bob] = environment.create_team(&relay, ["alice", "bob"]);
+    alice.write_file("videos/day-3.mp4", generate_bytes(1, 20_000));
+    alice.run_ok(&["sync"]);
+    alice.run(&["evict", "videos/"]).assert_status(1);
+    let selection = alice.run_json(&["pin", "videos/day-3.mp4"]);
+    assert_eq!(selection["is_pinned_only"], false);
+    bob.write_file("report.pdf", generate_bytes(2, 20_000));
+    sync_all(&[&bob, &alice]);
+    assert_converged(&[&alice, &bob]);
+}
+
+#[test]
 fn author_evicts_only_after_a_trusted_device_holds_the_content() {
     let environment = Environment::new();
     let relay = environment.start_relay("relay");

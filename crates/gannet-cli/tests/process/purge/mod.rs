@@ -114,6 +114,26 @@ pub(crate) fn create_recoverable_team<const N: usize>(
 }
 
 #[test]
+fn listing_of_an_earlier_state_shows_a_purged_file_as_erased() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let ([alice, bob], recovery) = create_recoverable_team(&environment, &relay, ["alice", "bob"]);
+    alice.write_file("kept.bin", generate_bytes(1, SIZE));
+    alice.write_file("people.bin", generate_bytes(2, SIZE));
+    let operation = alice.commit();
+    sync_all(&[&alice, &bob]);
+    alice.run_ok(&["purge", "people.bin", "--recovery-home", &recovery]);
+    sync_all(&[&alice, &bob]);
+    for device in [&alice, &bob] {
+        let files = &device.run_json(&["ls", "--at", &operation])["files"];
+        assert_eq!(
+            [&files[0]["state"], &files[1]["state"]],
+            ["complete", "erased"]
+        );
+    }
+}
+
+#[test]
 fn approved_purge_erases_every_disk_and_a_returning_device_does_not_undo_it() {
     let environment = Environment::new();
     let relay = environment.start_relay("relay");

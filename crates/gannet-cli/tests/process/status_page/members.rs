@@ -273,6 +273,25 @@ fn joining_says_that_the_name_in_the_invitation_replaces_the_typed_one() {
 }
 
 #[test]
+fn joining_needs_no_name() {
+    let environment = Environment::new();
+    let relay = environment.start_relay("relay");
+    let [alice] = environment.create_team(&relay, ["alice"]);
+    let link = create_link(&alice, &["invite", "create", "--name", "Bob Kerr"]);
+    alice.run_ok(&["sync"]);
+    let bob = environment.create_device("bob");
+    let Some((browser, _daemon)) = &mut open_page(&bob) else {
+        return;
+    };
+    browser.activate_control("Join with an invitation");
+    browser.fill_field("invitation", &link);
+    browser.fill_field("member_name", "");
+    browser.fill_field("directory", bob.directory.to_str().unwrap());
+    browser.activate_control("Join");
+    browser.wait_for_text("Members see you as Bob Kerr");
+}
+
+#[test]
 fn a_contested_invitation_needs_attention_until_one_device_is_removed() {
     let environment = Environment::new();
     let [relay, other_relay] = ["relay", "other"].map(|name| environment.start_relay(name));

@@ -12,8 +12,8 @@ use gannet_core::{
 use crate::{
     Repository, Result,
     member::{
-        RoleChanges, find_active_grant, find_sponsor, is_grant_active, is_grant_issued,
-        is_grant_overridden, iter_grants, list_disputed_grants, list_revocations,
+        RoleChanges, find_active_grant, find_sponsor, format_device, is_grant_active,
+        is_grant_issued, is_grant_overridden, iter_grants, list_disputed_grants, list_revocations,
     },
 };
 
@@ -183,9 +183,7 @@ impl Repository {
                     Some(_) => "invitation",
                     None => names.get_name(&grant.key.signing),
                 };
-                format!("{name} ({:.12})", grant.key)
-                    .trim_start()
-                    .to_owned()
+                format_device(name, &grant.key)
             });
             format!(
                 "{target} keeps the role {}, which {author} revoked",

@@ -8,8 +8,8 @@ use super::successors::find_open_successor;
 use crate::{
     ModelError, RemovalOptions, Repository, Result,
     member::{
-        decrypt_grant_name, find_active_grant, has_revoked_grant, is_grant_active, is_grant_issued,
-        iter_grants, list_redemptions, list_revocations,
+        decrypt_grant_name, find_active_grant, format_device, has_revoked_grant, is_grant_active,
+        is_grant_issued, iter_grants, list_redemptions, list_revocations,
     },
     organization::origin::copy_origin_body,
 };
@@ -69,8 +69,7 @@ impl Repository {
             false => (key, "used its invitation before that expired, which this device has confirmed; the next sync of an admin admits it again"),
         });
         let describe_change = |(key, text): (&PeerKey, &str)| {
-            let description = format!("{} ({key:.12}) {text}", names.get_name(key));
-            description.trim_start().to_owned()
+            format!("{} {text}", format_device(names.get_name(key), key))
         };
         descriptions.extend(
             removals

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Repository, Result,
-    member::{find_active_grant, find_sponsor, is_grant_active, iter_grants},
+    member::{find_active_grant, find_sponsor, format_device, is_grant_active, iter_grants},
 };
 
 const CURSORS_EXTENSION: &str = "member-notices";
@@ -126,17 +126,12 @@ impl super::MemberManager<'_> {
 
 impl std::fmt::Display for NewMember {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let [member, sponsor] = [
-            (&self.name, &self.key),
-            (&self.added_by_name, &self.added_by),
-        ]
-        .map(|(name, key)| format!("{name} ({key:.12})"));
         write!(
             formatter,
             "{} as {}, added by {}",
-            member.trim_start(),
+            format_device(&self.name, &self.key),
             self.role,
-            sponsor.trim_start()
+            format_device(&self.added_by_name, &self.added_by)
         )
     }
 }

@@ -27,6 +27,7 @@ impl Device {
     /// Adds `url` as a remote of `repositories` and records it, without its token, in their histories. It works
     /// offline and needs the admin role. Each member that receives it adds it beside its other remotes.
     pub fn announce_relay(&self, repositories: &[Repository], url: &RemoteUrl) -> Result<()> {
+        RemoteConfig::check_url(url)?;
         let text = RemoteUrl {
             token: None,
             repository: None,

@@ -57,6 +57,8 @@ struct RootCoverage {
     /// Its state, if admins have released it.
     released: Option<ReleasedRoot>,
     consent: Consent,
+    /// Whether each is released, approved or not, or replaced by its own author.
+    is_released_or_replaced: bool,
 }
 
 /// Who has stated that a delta may be erased together with its purged base.
@@ -150,7 +152,13 @@ impl ReleaseCoverage {
         );
         let has_erased_base = (roots.values()).any(|state| state.is_purged && state.is_approved);
         let mut deltas = Vec::new();
-        for (root, RootCoverage { released, consent }) in &self.roots {
+        for (
+            root,
+            RootCoverage {
+                released, consent, ..
+            },
+        ) in &self.roots
+        {
             let is_confirmed = match (consent, replica) {
                 _ if released.is_some_and(|state| state.is_approved) => continue,
                 (Consent::Nobody, _) => continue,
@@ -171,6 +179,23 @@ impl ReleaseCoverage {
             deltas.extend(state.map(|state| (*root, state)));
         }
         roots.extend(deltas);
+        // Each reference of such a delta would withdraw it if it were the only one. It waits for the approval of those that are released.
+        for (root, coverage) in &self.roots {
+            if coverage.is_released_or_replaced && !roots.contains_key(root) {
+                let chain = read_chain(root)?;
+                let is_purged = chain.find_purged_base(&roots).is_some();
+                if is_purged || chain.is_truncated {
+                    let is_approved = false;
+                    roots.insert(
+                        *root,
+                        ReleasedRoot {
+                            is_approved,
+                            is_purged,
+                        },
+                    );
+                }
+            }
+        }
         Ok(roots)
     }
 
@@ -189,13 +214,18 @@ impl ReleaseCoverage {
             Some(_) => Consent::Nobody,
             None => return None,
         };
-        Some(RootCoverage { released, consent })
+        Some(RootCoverage {
+            released,
+            consent,
+            is_released_or_replaced: released.is_some() || consent == Consent::Author,
+        })
     }
 }
 
 impl RootCoverage {
     fn intersect(&mut self, other: Self) {
         self.consent = self.consent.min(other.consent);
+        self.is_released_or_replaced &= other.is_released_or_replaced;
         self.released = (self.released.zip(other.released)).map(|(own, other)| ReleasedRoot {
             is_approved: own.is_approved && other.is_approved,
             is_purged: own.is_purged || other.is_purged,

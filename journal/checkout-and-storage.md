@@ -12,7 +12,7 @@ Bold times are from an idle machine with thin LTO. The others are from one with 
 | [Flushes](flush-intents.md) of `sync` with 1 repository, median | 26 | 9 | | 6 | | 6 |
 | With 8 | 45 | 16 | | 14 | | 8: **missed** |
 | A daemon's flushes until visible, with 8 | | 4 or 5 | 2, with 1 | 3 | 16 to 18 | |
-| [A clone of 200 photographs](media-stored-once.md): written; kept | 2.0; 2.0 | 2.03; 2.01 | 1.07; 1.03 | 1.03; 1.01 | 1.04; 1.01, at five times | 1.1 |
+| [A clone of 200 photographs](media-stored-once.md): written; kept | 2.0; 2.0 | 2.03; 2.01 | 1.07; 1.03 | 1.03; 1.01 | 1.04; 1.01, at five times | 1.1: since [missed on ext4](media-stored-once.md#from-a-hard-link-to-a-clone) |
 | A daemon's save or update beside 4,000 merged files, CPU s | 0.3 to 0.4 | 0.02 to 0.03 | 0.01 | Up to 0.02 | Not run | Constant |
 | The same by a new process | | 0.43 | 0.03 | 0.19 | Not run | Constant: **missed** |
 | `evict` of one file beside 300,000 operations, CPU s | | | 0.12 | 1.0 | | |

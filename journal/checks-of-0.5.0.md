@@ -22,7 +22,7 @@ Each build ran one or two fleets of each of these, and a site with one daemon of
 
 No run has a change of the product after 73a78817, such as the later fixes of media stored once.
 
-**stall14-1 is open, and has no script.** With `transfers --bucket --power-loss` and seed 14850, a daemon reported 6 blocks as not held for 90 s. They are the first version of a file whose purge it had not approved yet.
+**stall14-1 was [fixed later](bugs/stall14-1.md).** With `transfers --bucket --power-loss` and seed 14850, a daemon reported 6 blocks as not held for 90 s. They are the first version of a file whose purge it had not approved yet.
 The relay had declined that root, and the other devices had withdrawn both roots of the file, but this device had withdrawn only the second. `release approve` ended the report. No work was unsent, and no device was called safe.
 Before that, the device had lost power after a killed `release approve`, and the daemons had committed the file's time again concurrently with the purge. Which of those it takes is unknown.
 stall13-1 also had a declined root, a pending purge and power losses, so its fix may have missed the cause.
@@ -43,9 +43,9 @@ stall13-1 also had a declined root, a pending purge and power losses, so its fix
 | gateway14-10: `If-Match` overrode the content, so GDAL on davfs2 deleted a colleague's feature | davfs2 | Fixed |
 | media14-1: media that was copied at its checkout was indexed and never flushed, and `verify` reported damage after power loss | Power loss on ext4 | Fixed |
 | media14-2: received media that is edited in place and then deleted counted as damage | Directed and random cases | Fixed |
-| media14-3: a restore that overwrites the home's files in place destroys an uncommitted edit of received media | Directed cases | A limit, in the manual |
+| media14-3: a restore that overwrites the home's files in place destroys an uncommitted edit of received media | Directed cases | [Fixed](bugs/media14-3.md) |
 | export14-1: an export into an empty mount point failed only at its end | Directed cases | Fixed |
-| stall14-1: a purged version counts as unsent until the purge is approved | `--power-loss` | **Open**; see above |
+| stall14-1: a purged version counts as unsent until the purge is approved | `--power-loss` | [Fixed](bugs/stall14-1.md) |
 | site14-1: followers downloaded nothing for 85 s after their leader lost its route | Neighbours, below | Now 1 to 15 s |
 | site14-2: a leader that ran 30 ms of every 1.1 s kept a follower's file unsent for over 70 s | The same | Now 4 to 7 s |
 

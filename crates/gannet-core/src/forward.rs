@@ -71,7 +71,6 @@ macro_rules! forward_block_storage {
                 -> Vec<($crate::BlockId, $crate::transfer::PartialBlock)>;
             get_root_states(repository: &$crate::RepositoryId, ids: &[$crate::BlockId])
                 -> Vec<$crate::transfer::RootState>;
-            drop_modified_copies(repository: &$crate::RepositoryId) -> bool;
             find_complete_roots(repository: &$crate::RepositoryId, prefixes: &[$crate::transfer::RootPrefix])
                 -> Vec<Option<$crate::BlockId>>;
             contains_previews(repository: &$crate::RepositoryId, ids: &[$crate::BlockId]) -> Vec<bool>;

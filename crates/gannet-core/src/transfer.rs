@@ -90,12 +90,6 @@ pub trait BlockStorage: Send + Sync {
         ids: &[BlockId],
     ) -> Result<Vec<RootState>, BlockStorageError>;
 
-    /// Drops the blocks that were in a working file that a program has since written, and returns whether a root's
-    /// state may have changed. Call it before telling a remote that a root is held.
-    fn drop_modified_copies(&self, _repository: &RepositoryId) -> Result<bool, BlockStorageError> {
-        Ok(false)
-    }
-
     /// Returns, for each of `prefixes`, a root that has it and is [`RootState::Complete`], if there is one.
     fn find_complete_roots(
         &self,

@@ -5,6 +5,7 @@
 #![allow(unsafe_code)]
 
 mod concurrent;
+mod file_clone;
 pub mod filesystem;
 mod flush;
 mod memory;
@@ -24,6 +25,7 @@ pub mod vfs;
 mod windows;
 
 pub use concurrent::map_chunks_concurrently;
+pub use file_clone::{can_clone_files, clone_file};
 pub use flush::*;
 pub use memory::measure_memory_bytes;
 pub use names::*;

@@ -1,17 +1,17 @@
-//! Decides which received files are stored once, as a hard link of a plain file in the block store.
+//! Decides which received files are stored once, as a clone of a plain file in the block store.
 
 use std::path::{Path, PathBuf};
 
-use gannet_core::{BlockId, is_media_path};
+use gannet_core::is_media_path;
 use gannet_local::{FileEntry, Tree};
-use gannet_model::{BlockContent, TreePath};
+use gannet_model::BlockContent;
 use gannet_platform::{
-    Flush,
+    Flush, can_clone_files,
     vfs::{self, Directory, File},
 };
 use gannet_store::blocks::PlainPart;
 
-use super::{Workdir, filesystem::Node, space::SelectedFile};
+use super::{Workdir, space::SelectedFile};
 use crate::{FileManager, Result};
 
 /// A smaller file has too much of its content in the blocks that stay in a pack.
@@ -31,7 +31,7 @@ impl FileManager<'_> {
         let mut files = files
             .filter(|file| is_candidate(&file.path, file.size))
             .peekable();
-        let Some(workdir) = files.peek().and_then(|_| self.open_linkable_workdir()) else {
+        let Some(workdir) = files.peek().and_then(|_| self.open_cloning_workdir()) else {
             return Ok(());
         };
         let (mut authors, mut roots) = (self.repository.create_author_index()?, Vec::new());
@@ -69,18 +69,17 @@ impl FileManager<'_> {
         match store.pack_plain_files(&id, &roots) {
             // The plain files stay this device's copies until the next attempt.
             Err(error) if error.is_out_of_space() => Ok(()),
-            result => Ok(result.and_then(|()| store.remove_dropped_plain_files())?),
+            result => Ok(result?),
         }
     }
 
-    /// Returns the working directory, if it is on the home's file system and that has link counts.
-    fn open_linkable_workdir(&self) -> Option<Workdir> {
+    /// Returns the working directory, if it is on the home's file system and that has clones.
+    fn open_cloning_workdir(&self) -> Option<Workdir> {
         let workdir = Workdir::open_configured(self.repository).ok()??;
-        let home = Directory::open(self.repository.get_device().get_home()).ok()?;
-        let can_link = workdir.root.read_device()? == home.read_device()?
-            && workdir.has_modes()
-            && workdir.get_semantics().can_remove_open_files;
-        can_link.then_some(workdir)
+        let home = self.repository.get_device().get_home();
+        let can_clone = can_clone_files(home)
+            && workdir.root.read_device()? == Directory::open(home).ok()?.read_device()?;
+        can_clone.then_some(workdir)
     }
 }
 
@@ -95,8 +94,8 @@ impl Workdir {
         vfs::exists(&path).then_some(path)
     }
 
-    /// Makes the staged file `slot` a link of the plain file of `entry`, and returns whether it has.
-    pub(super) fn link_plain_file(
+    /// Makes the staged file `slot` a clone of the plain file of `entry`, and returns whether it has.
+    pub(super) fn clone_plain_file(
         &self,
         entry: &FileEntry,
         content: &BlockContent,
@@ -105,31 +104,7 @@ impl Workdir {
         let path = self.get_staging_path().join(slot);
         Ok(is_candidate(&entry.path, entry.size)
             && !entry.executable
-            && (self.repository).link_plain_file(content, entry.size, &path)?)
-    }
-
-    /// Tells the block store that the plain file of `content` is staged, with its final modification time.
-    pub(super) fn record_plain_link(&self, content: &BlockContent) -> Result<()> {
-        let store = self.repository.get_device().get_block_store()?;
-        Ok(store.record_plain_link(&self.repository.get_id(), &content.root)?)
-    }
-
-    /// Returns whether the block store has a link of the file at `path`, which has `inode`.
-    pub(super) fn has_plain_link(&self, path: &str, inode: u64) -> bool {
-        let record = self.state.get_record(&TreePath::new_unchecked(path));
-        (record.ok().flatten())
-            .and_then(|record| record.content.get_root())
-            .is_some_and(|root| self.is_plain_file(&root, inode))
-    }
-
-    /// Returns whether the plain file of `root` has `inode`.
-    pub(super) fn is_plain_file(&self, root: &BlockId, inode: u64) -> bool {
-        let find_node = || {
-            let store = self.repository.get_device().get_block_store().ok()?;
-            let directory = Directory::open(&store.get_plain_directory(&self.repository.get_id()));
-            directory.ok()?.get_node(&root.to_string()).ok()?
-        };
-        matches!(find_node(), Some(Node::File(stat)) if stat.inode == inode)
+            && (self.repository).clone_plain_file(content, entry.size, &path)?)
     }
 }
 

@@ -104,9 +104,11 @@ impl Workdir {
             if let Ok(metadata) = fs::symlink_metadata(self.root_path.join(path))
                 && let link_count @ 2.. = metadata.link_count
                 && let Some(inode) = read_inode(path)
-                && let unread_link = self.state.unread_links.read_metadata(path, inode)
-                && let other_count = link_count - 1 - u64::from(matches!(unread_link, Ok(Some(_))))
-                && (other_count > 1 || other_count == 1 && !self.has_plain_link(path, inode))
+                && (link_count > 2
+                    || !matches!(
+                        self.state.unread_links.read_metadata(path, inode),
+                        Ok(Some(_))
+                    ))
             {
                 inodes.insert(inode);
             }

@@ -233,14 +233,8 @@ impl Workdir {
             return links.has_deletion_marker(path);
         };
         // The mark keeps its distance to the modification time until a write.
-        let has_other_copy = self.has_user_name(path, checked_out.inode, &metadata)
-            && super::access_times::is_unread(&metadata);
+        let has_other_copy = metadata.link_count > 1 && super::access_times::is_unread(&metadata);
         Ok(has_unread_mark(&metadata, checked_out) && !has_other_copy)
-    }
-
-    /// Returns whether the linked update of `path`, which has `inode` and `metadata`, has a name that is not Gannet's own.
-    fn has_user_name(&self, path: &str, inode: u64, metadata: &Metadata) -> bool {
-        metadata.link_count > 2 || metadata.link_count == 2 && !self.has_plain_link(path, inode)
     }
 
     /// Links the staged file `slot` within the staging directory if its `record` needs a link, and
@@ -442,7 +436,7 @@ impl Workdir {
         };
         let node = directories.get_node(path);
         let is_in_place = matches!(node, Ok(Some(Node::File(found))) if found.inode == stat.inode);
-        let has_other_name = self.has_user_name(path, stat.inode, &metadata);
+        let has_other_name = metadata.link_count > 1;
         if has_unread_mark(&metadata, stat) {
             // A file that was moved keeps its link, since it may be read or return before its deletion is committed.
             if !has_other_name && node.is_ok() && !is_in_place {

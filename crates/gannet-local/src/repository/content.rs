@@ -113,7 +113,7 @@ impl LocalRepository {
         match store.pack_reachable_blocks(&id, &Vec::from_iter(reused)) {
             // A rename must work on a full disk. The plain files stay this device's copies.
             Err(error) if error.is_out_of_space() => Ok(()),
-            result => Ok(result.and_then(|()| store.remove_dropped_plain_files())?),
+            result => Ok(result?),
         }
     }
 
@@ -195,7 +195,7 @@ impl Importer {
             Some((ContentRef::Blocks(content), size))
                 if !self.blocks.has_purged_content(content.root)? =>
             {
-                // An own version must not depend on a file that a program can write.
+                // An own version must not depend on a plain file, whose loss counts as no damage.
                 let RepositoryBlocks { store, repository } = &self.blocks;
                 match store.pack_reachable_blocks(repository, &[content.root]) {
                     Err(error) if error.is_out_of_space() => Ok(PreviousVersion::default()),
@@ -218,14 +218,6 @@ impl Importer {
 
     pub fn get_writer(&self) -> ContentWriter<'_> {
         ContentWriter::new(self, &self.secret)
-    }
-}
-
-impl Drop for Importer {
-    fn drop(&mut self) {
-        if let Err(error) = self.blocks.store.remove_dropped_plain_files() {
-            tracing::warn!(%error, "an unused plain file stays until the next `gannet verify`");
-        }
     }
 }
 

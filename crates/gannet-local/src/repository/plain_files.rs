@@ -7,10 +7,7 @@ use gannet_content::{
 };
 use gannet_core::{PeerKey, RepositoryId, block::VerifiedBlock};
 use gannet_model::BlockContent;
-use gannet_platform::{
-    FileUse,
-    vfs::{self, Directory, File},
-};
+use gannet_platform::{clone_file, vfs::File};
 use gannet_store::blocks::{PlainFileHooks, PlainPart};
 
 use crate::{LocalDevice, LocalRepository, Result, device::DeviceParts};
@@ -47,20 +44,13 @@ impl PlainFileHooks for DeviceHooks {
 }
 
 impl LocalRepository {
-    /// Completes the plain file of `content`, which has `size` bytes, verifies it, and gives it the further name `path`.
-    /// Returns `false` if there is no such file, or if it has had another user.
-    pub fn link_plain_file(&self, content: &BlockContent, size: u64, path: &Path) -> Result<bool> {
+    /// Completes the plain file of `content`, which has `size` bytes, verifies it, and creates `path` as its clone.
+    /// Returns `false` if there is no such file, or if the file system does not clone it.
+    pub fn clone_plain_file(&self, content: &BlockContent, size: u64, path: &Path) -> Result<bool> {
         let (id, store) = (self.get_id(), self.get_device().get_block_store()?);
         let parts = store.list_plain_parts(&id, &content.root)?;
-        if parts.is_empty() || !store.can_link_plain_file(&id, &content.root)? {
-            return Ok(false);
-        }
-        let opened = Directory::open(&store.get_plain_directory(&id))
-            .and_then(|directory| directory.open_file(&content.root.to_string()));
-        let count_links = |file: &File| file.metadata().map_or(0, |metadata| metadata.link_count);
-        // A program may have kept it open after the deletion of an earlier working file.
-        let is_unused = |file: &File| count_links(file) == 1 && file.get_use() != FileUse::Open;
-        let Some((file, _)) = opened.ok().filter(|(file, _)| is_unused(file)) else {
+        let opened = (!parts.is_empty()).then(|| store.create_plain_file(&id, &content.root));
+        let Some(Ok(file)) = opened.map(|opened| opened.map(File::new)) else {
             return Ok(false);
         };
         let write_chunk = |offset, chunk: &[u8]| {
@@ -68,7 +58,7 @@ impl LocalRepository {
             if file.read_exact_at(&mut stored, offset).is_ok() && stored == chunk {
                 return Ok(());
             }
-            File::new(store.open_unlinked_file(&id, &content.root)?).write_all_at(chunk, offset)
+            file.write_all_at(chunk, offset)
         };
         let present = parts.into_iter().map(|(part, _)| part);
         match read_missing_chunks(&self.get_blocks()?, (content, size), present, write_chunk) {
@@ -81,15 +71,9 @@ impl LocalRepository {
             store.check_plain_file(&id, &content.root)?;
             return Ok(false);
         }
-        if vfs::hard_link(store.get_plain_path(&id, &content.root), path).is_err() {
-            return Ok(false);
-        }
-        // Another thread may have linked it for an equal file, and two working files must not share an inode.
-        if count_links(&file) != 2 {
-            vfs::remove_file(path).map_err(ContentError::Output)?;
-            return Ok(false);
-        }
-        Ok(true)
+        // This frees the space that XFS has preallocated beyond the end.
+        let _ = file.set_len(size);
+        Ok(clone_file(&store.get_plain_path(&id, &content.root), path).is_ok())
     }
 }
 

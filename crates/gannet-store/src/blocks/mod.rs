@@ -128,8 +128,6 @@ struct Shared {
     /// Shared by the running commits of few bytes.
     small_commit_lock: RwLock<()>,
     damaged_block_count: AtomicU64,
-    /// The roots whose plain files have no rows, and are still to be removed.
-    dropped_plain_files: Mutex<Vec<(RepositoryId, BlockId)>>,
     /// The stored paths of the volumes that are configured, or that were online when the store was opened.
     expected_paths: OnceLock<Vec<String>>,
     /// By volume number, the time of its last failed write.
@@ -170,7 +168,6 @@ impl BlockStore {
             release_lock: Mutex::default(),
             small_commit_lock: RwLock::default(),
             damaged_block_count: AtomicU64::new(0),
-            dropped_plain_files: Mutex::default(),
             expected_paths: OnceLock::new(),
             write_failures: Mutex::default(),
             adopted_count: AtomicU64::new(0),
@@ -189,6 +186,9 @@ impl BlockStore {
         }
         if let Err(error) = store.check_packs() {
             tracing::warn!(%error, "cannot check the lengths of the packs");
+        }
+        if let Err(error) = store.pack_linked_plain_files() {
+            tracing::warn!(%error, "some received media is still a hard link of a file in the home");
         }
         Ok(store)
     }

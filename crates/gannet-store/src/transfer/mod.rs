@@ -273,14 +273,6 @@ impl BlockStorage for BlockStore {
         })?)
     }
 
-    fn drop_modified_copies(&self, repository: &RepositoryId) -> Result<bool, BlockStorageError> {
-        let has_changed = self.pack_modified_plain_files(repository, 0)?;
-        if has_changed {
-            self.reconcile_repository(repository)?;
-        }
-        Ok(has_changed)
-    }
-
     fn find_complete_roots(
         &self,
         repository: &RepositoryId,

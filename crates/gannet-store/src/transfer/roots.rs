@@ -225,7 +225,7 @@ impl BlockStore {
         }
     }
 
-    pub(super) fn reconcile_repository(&self, repository: &RepositoryId) -> Result<(), StoreError> {
+    pub(crate) fn reconcile_repository(&self, repository: &RepositoryId) -> Result<(), StoreError> {
         while self.read_repository(repository, get_damage_report_count)? > 0 {
             self.recheck_roots(repository)?;
         }

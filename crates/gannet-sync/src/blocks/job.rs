@@ -201,7 +201,7 @@ pub(super) fn answer_query(
     let earlier = (ids.len() >= MIN_WATCHED_ROOTS)
         .then(|| storage.issue_revision())
         .transpose()?;
-    let states = get_confirmed_states(storage, repository, ids)?;
+    let states = storage.get_root_states(repository, ids)?;
     let other_ids: Vec<_> = (ids.iter().zip(&states))
         .filter_map(|(id, state)| (*state != RootState::Complete).then_some(*id))
         .collect();
@@ -229,19 +229,6 @@ pub(super) fn answer_query(
     })
 }
 
-/// Returns the states of `ids` for an answer to a remote, which may rely on a complete root.
-fn get_confirmed_states(
-    storage: &dyn BlockStorage,
-    repository: &RepositoryId,
-    ids: &[BlockId],
-) -> Result<Vec<RootState>, BlockStorageError> {
-    let states = storage.get_root_states(repository, ids)?;
-    match states.contains(&RootState::Complete) && storage.drop_modified_copies(repository)? {
-        true => storage.get_root_states(repository, ids),
-        false => Ok(states),
-    }
-}
-
 /// Answers `ShortOffer`. Without `repository`, the peer has no access, and no root is reported.
 pub(super) fn answer_short_offer(
     storage: &dyn BlockStorage,
@@ -250,10 +237,7 @@ pub(super) fn answer_short_offer(
     prefixes: &[RootPrefix],
 ) -> Result<Message, BlockStorageError> {
     let roots = match repository {
-        Some(repository) => {
-            storage.drop_modified_copies(&repository)?;
-            storage.find_complete_roots(&repository, prefixes)?
-        }
+        Some(repository) => storage.find_complete_roots(&repository, prefixes)?,
         None => vec![None; prefixes.len()],
     };
     Ok(Message::ShortReceipt {
@@ -272,7 +256,7 @@ pub(super) fn examine_offers(
     offers: Vec<(BlockId, u64)>,
 ) -> Result<OfferResults, BlockStorageError> {
     let ids: Vec<_> = offers.iter().map(|(id, _)| *id).collect();
-    let mut states = get_confirmed_states(context.storage, &repository, &ids)?;
+    let mut states = context.storage.get_root_states(&repository, &ids)?;
     if (states.iter()).any(|state| matches!(state, RootState::Withdrawn { .. }))
         || (mode == PartyKind::Device && states.contains(&RootState::Unknown))
     {

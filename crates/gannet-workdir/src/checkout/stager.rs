@@ -50,7 +50,7 @@ pub(super) struct Stager<'a> {
     contents: &'a InlineContents<'a>,
     displacement: Option<Displacement>,
     progress: &'a ProgressCounter<'a>,
-    /// The directory of the plain files that were read, and those that were copied. A linked one is flushed as its slot.
+    /// The plain files that were cloned or copied, and their directory.
     plain_paths: Mutex<BTreeSet<PathBuf>>,
 }
 
@@ -312,17 +312,11 @@ impl<'a> Stager<'a> {
         directories: &mut DirectoryCache,
     ) -> Result<FileStat, ContentError> {
         let (NewFile { entry, name, .. }, (task, old)) = (new, new.job);
-        let moved = (old.is_none().then(|| {
-            self.installer.take_moved_file(entry, name, |inode| {
-                (entry.content.get_root())
-                    .is_some_and(|root| self.workdir.is_plain_file(&root, inode))
-            })
-        }))
-        .flatten();
+        let moved = (old.is_none())
+            .then(|| self.installer.take_moved_file(entry, name))
+            .flatten();
         let is_moved = moved.is_some();
-        let plain = moved.is_none().then(|| self.take_plain_file(new)).flatten();
-        let is_plain = plain.is_some();
-        let existing = moved.or(plain);
+        let existing = moved.or_else(|| self.clone_plain_file(new));
         let has_content = existing.is_some();
         let create_file = || {
             let file = existing.map_or_else(
@@ -350,49 +344,23 @@ impl<'a> Stager<'a> {
                 &new.inheritance.earlier_bases,
             );
         }
-        let staged = (self.finish_file(new, file, is_moved)).map_err(ContentError::Output)?;
-        if is_plain && let Some(Content::Blocks(content)) = &new.content {
-            (self.workdir.record_plain_link(content))
-                .map_err(|error| ContentError::Output(std::io::Error::other(error)))?;
-        }
-        Ok(staged)
+        self.finish_file(new, file, is_moved)
+            .map_err(ContentError::Output)
     }
 
-    /// Returns the staged file, if the block store's own file could become that. After an error, copying it reports the cause.
-    fn take_plain_file(&self, new: &NewFile) -> Option<File> {
+    /// Returns the staged file, if a clone of the block store's plain file could become that. After an error, copying it reports the cause.
+    fn clone_plain_file(&self, new: &NewFile) -> Option<File> {
         let (Some(Content::Blocks(content)), (_, old)) = (&new.content, new.job) else {
             return None;
         };
-        let (name, path) = (
-            &new.name,
-            self.workdir.find_plain_file(content, new.entry.size)?,
-        );
-        (self.plain_paths.lock()).extend(
-            path.parent()
-                .map(PathBuf::from)
-                .into_iter()
-                .chain([path.clone()]),
-        );
-        if old.is_some()
-            || !self
-                .workdir
-                .link_plain_file(new.entry, content, name)
-                .ok()?
-        {
+        let (workdir, staging, name) = (self.workdir, &self.installer.staging, &new.name);
+        let path = workdir.find_plain_file(content, new.entry.size)?;
+        (self.plain_paths.lock()).extend(path.ancestors().take(2).map(PathBuf::from));
+        if old.is_some() || !workdir.clone_plain_file(new.entry, content, name).ok()? {
             return None;
         }
-        // A database is updated in place, and the store's reads would release this process's locks on it.
-        let file = (self
-            .installer
-            .read_staged_fields(name, new.entry.size)
-            .is_none())
-        .then(|| self.installer.staging.open_file(name).ok())
-        .flatten();
-        match file {
-            Some(_) => _ = self.plain_paths.lock().remove(&path),
-            None => _ = self.installer.staging.remove_file(name),
-        }
-        file.map(|(file, _)| file)
+        let opened = (staging.open_file(name)).inspect_err(|_| _ = staging.remove_file(name));
+        Some(opened.ok()?.0)
     }
 
     fn write_content(

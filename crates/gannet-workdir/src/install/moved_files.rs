@@ -105,13 +105,7 @@ impl Installer<'_> {
 
     /// Moves a kept file with the content of `entry` to `slot`, and returns it open for reading.
     /// A file that a program still has open, or that has another name, could change later.
-    /// `is_plain_file` tells whether the block store has a link of an inode.
-    pub fn take_moved_file(
-        &self,
-        entry: &FileEntry,
-        slot: &str,
-        is_plain_file: impl Fn(u64) -> bool,
-    ) -> Option<File> {
+    pub fn take_moved_file(&self, entry: &FileEntry, slot: &str) -> Option<File> {
         let number = self
             .moved_files
             .lock()
@@ -122,10 +116,9 @@ impl Installer<'_> {
         let moved = self.staging.open_file(&name).ok().filter(|(file, stat)| {
             stat.size == entry.size
                 && file.get_use() == FileUse::Closed
-                && file.metadata().is_ok_and(|metadata| {
-                    metadata.link_count == 1
-                        || metadata.link_count == 2 && is_plain_file(stat.inode)
-                })
+                && file
+                    .metadata()
+                    .is_ok_and(|metadata| metadata.link_count == 1)
                 && (self.staging.rename_to_private(&name, &self.staging, slot)).is_ok()
         });
         if moved.is_none() {

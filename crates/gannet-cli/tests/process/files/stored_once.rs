@@ -1,9 +1,10 @@
-//! Received media shares its bytes with the block store.
+//! Received media shares its storage with the block store, on a file system with clones.
 
 use std::{
     fs,
     os::unix::fs::{FileExt, MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
+    process::Command,
 };
 
 use gannet_disk::{Fault, PowerLoss};
@@ -22,28 +23,32 @@ struct Fixture {
     other: Device,
     content: Vec<u8>,
     relay: Relay,
+    _mount: Mount,
     environment: Environment,
 }
 
 impl Fixture {
-    fn new() -> Self {
-        let environment = Environment::new();
+    /// Returns `None` where Btrfs cannot be mounted.
+    fn create() -> Option<Self> {
+        let environment = Environment::new_in(Path::new("/dev/shm"));
+        let mount = Mount::create_btrfs(&environment.get_path("btrfs"))?;
         let relay = environment.start_relay("relay");
         let [other, author, reader] =
-            environment.create_team(&relay, ["other", "author", "reader"]);
+            environment.create_team(&relay, ["btrfs/other", "author", "btrfs/reader"]);
         let content = generate_bytes(1, SIZE);
         author.write_file(PATH, &content);
         sync_all(&[&author, &reader]);
         assert!(reader.read_file(PATH).unwrap() == content);
         assert_stored_once(&reader, PATH);
-        Self {
+        Some(Self {
             author,
             reader,
             other,
             content,
             relay,
+            _mount: mount,
             environment,
-        }
+        })
     }
 }
 
@@ -67,13 +72,18 @@ fn measure_packs(device: &Device) -> usize {
         .sum()
 }
 
-fn count_links(device: &Device, path: &str) -> u64 {
-    device.directory.join(path).metadata().unwrap().nlink()
+/// Returns whether every extent of the working file `path` belongs to another file too.
+fn has_shared_extents(device: &Device, path: &str) -> bool {
+    let path = device.directory.join(path);
+    let output = Process::spawn(Command::new("filefrag").arg("-sv").arg(path)).wait();
+    let text = output.assert_status(0).get_text().to_owned();
+    let extents = Vec::from_iter(text.lines().filter(|line| line.contains("..")));
+    !extents.is_empty() && extents.iter().all(|extent| extent.contains("shared"))
 }
 
 #[track_caller]
 fn assert_stored_once(device: &Device, path: &str) {
-    assert_eq!(count_links(device, path), 2);
+    assert!(has_shared_extents(device, path));
     assert!(measure_packs(device) < SIZE / 10);
 }
 
@@ -95,19 +105,22 @@ fn overwrite_in_place(device: &Device, path: &str, offset: usize, bytes: &[u8]) 
 
 #[test]
 fn peer_and_wiped_relay_are_served() {
-    let Fixture {
+    let Some(Fixture {
         reader,
         other,
         content,
         relay,
         ..
-    } = &mut Fixture::new();
+    }) = &mut Fixture::create()
+    else {
+        return;
+    };
     relay.kill();
     let (server, url) = reader.serve();
     other.run(&["sync", &url]);
     assert!(other.read_file(PATH).as_ref() == Some(content));
     // No relay is known to hold it.
-    assert_eq!(count_links(other, PATH), 1);
+    assert!(!has_shared_extents(other, PATH));
     drop(server);
     relay.wipe();
     reader.run_ok(&["sync"]);
@@ -117,12 +130,15 @@ fn peer_and_wiped_relay_are_served() {
 
 #[test]
 fn deleted_or_replaced_file_is_restored_offline() {
-    let Fixture {
+    let Some(Fixture {
         reader,
         content,
         relay,
         ..
-    } = &mut Fixture::new();
+    }) = &mut Fixture::create()
+    else {
+        return;
+    };
     relay.kill();
     reader.remove_file(PATH);
     reader.commit();
@@ -135,13 +151,16 @@ fn deleted_or_replaced_file_is_restored_offline() {
 
 #[test]
 fn edit_in_place_is_sent_and_is_no_damage() {
-    let Fixture {
+    let Some(Fixture {
         author,
         reader,
         content,
         relay,
         ..
-    } = &mut Fixture::new();
+    }) = &mut Fixture::create()
+    else {
+        return;
+    };
     overwrite_in_place(reader, PATH, SIZE / 2, b"edited");
     let expected = reader.read_file(PATH).unwrap();
     reader.commit();
@@ -158,24 +177,25 @@ fn edit_in_place_is_sent_and_is_no_damage() {
 
 #[test]
 fn uncommitted_edit_is_neither_served_nor_overwritten() {
-    let Fixture {
+    let Some(Fixture {
         reader,
         other,
         content,
         relay,
         ..
-    } = &mut Fixture::new();
+    }) = &mut Fixture::create()
+    else {
+        return;
+    };
     overwrite_in_place(reader, PATH, SIZE / 2, b"edited");
     let expected = reader.read_file(PATH);
     relay.kill();
     let (server, url) = reader.serve();
     other.run(&["sync", &url]);
-    assert_eq!(other.read_file(PATH), None);
+    assert!(other.read_file(PATH).as_ref() == Some(content));
     drop(server);
     reader.run_ok(&["verify"]);
     relay.restart();
-    other.run_ok(&["sync"]);
-    assert!(other.read_file(PATH).as_ref() == Some(content));
     sync_all(&[reader, other]);
     assert!(reader.read_file(PATH) == expected && other.read_file(PATH) == expected);
 }
@@ -183,7 +203,9 @@ fn uncommitted_edit_is_neither_served_nor_overwritten() {
 /// media14-2
 #[test]
 fn edit_in_place_before_a_deletion_is_no_damage() {
-    let Fixture { reader, .. } = &Fixture::new();
+    let Some(Fixture { reader, .. }) = &Fixture::create() else {
+        return;
+    };
     overwrite_in_place(reader, PATH, SIZE / 2, b"edited");
     reader.remove_file(PATH);
     reader.run_ok(&["sync"]);
@@ -193,25 +215,22 @@ fn edit_in_place_before_a_deletion_is_no_damage() {
 /// media14-1. Such a file may be the updated one under a new name, so it is an unread update too.
 #[test]
 fn file_that_arrives_beside_an_update_is_stored_once_and_protected() {
-    let Fixture {
+    let Some(Fixture {
         author,
         reader,
         content,
         ..
-    } = &Fixture::new();
+    }) = &Fixture::create()
+    else {
+        return;
+    };
     reader.write_file("notes.txt", "first\n");
     sync_all(&[reader, author]);
     let update = generate_bytes(2, SIZE);
     author.write_file("notes.txt", "second\n");
     author.write_file("b.jpg", &update);
     sync_all(&[author, reader]);
-    let read_inode = |path: PathBuf| path.metadata().unwrap().ino();
-    let inode = read_inode(reader.directory.join("b.jpg"));
-    assert!((list_plain_files(reader).into_iter()).any(|path| read_inode(path) == inode));
-    if count_links(reader, "b.jpg") == 2 {
-        // This file system records no reads.
-        return;
-    }
+    assert_stored_once(reader, "b.jpg");
     reader.write_file("saved", &content[1..]);
     fs::rename(
         reader.directory.join("saved"),
@@ -225,18 +244,24 @@ fn file_that_arrives_beside_an_update_is_stored_once_and_protected() {
 }
 
 #[test]
-fn file_that_shares_overwritten_blocks_is_fetched_again() {
-    let Fixture {
+fn file_that_shares_damaged_blocks_is_fetched_again() {
+    let Some(Fixture {
         author,
         reader,
         content,
         relay,
         ..
-    } = &mut Fixture::new();
+    }) = &mut Fixture::create()
+    else {
+        return;
+    };
     let similar = [b"another header", &content[100..]].concat();
+    let plain_path = list_plain_files(reader).remove(0);
     author.write_file("b.jpg", &similar);
     sync_all(&[author, reader]);
-    overwrite_in_place(reader, PATH, SIZE / 2, b"edited");
+    let plain_file = fs::OpenOptions::new().write(true).open(plain_path).unwrap();
+    plain_file.write_all_at(b"damage", SIZE as u64 / 2).unwrap();
+    reader.run(&["verify"]);
     reader.run_ok(&["sync"]);
     relay.kill();
     assert!(reader.run_ok(&["cat", "b.jpg"]).stdout == similar);
@@ -244,31 +269,69 @@ fn file_that_shares_overwritten_blocks_is_fetched_again() {
 
 #[test]
 fn overwritten_version_is_not_claimed_falsely() {
-    let Fixture {
+    let Some(Fixture {
         author,
         reader,
         content,
         relay,
         ..
-    } = &mut Fixture::new();
+    }) = &mut Fixture::create()
+    else {
+        return;
+    };
     overwrite_in_place(reader, PATH, SIZE / 2, b"edited");
     relay.kill();
     let (_server, url) = reader.serve();
     author.run(&["sync", &url]);
     author.run(&["evict", PATH, "--trust-device"]);
-    // The claim is true only if `author` has sent the overwritten block again.
-    let has_content = |device: &Device| device.run(&["cat", PATH]).stdout == *content;
-    assert!(has_content(author) || has_content(reader));
+    assert!(reader.run_ok(&["cat", PATH]).stdout == *content);
+}
+
+#[test]
+fn hard_link_of_an_earlier_build_is_replaced_by_blocks() {
+    for is_edited in [false, true] {
+        let Some(Fixture {
+            author,
+            reader,
+            content,
+            ..
+        }) = &Fixture::create()
+        else {
+            return;
+        };
+        let (path, plain_path) = (
+            reader.directory.join(PATH),
+            list_plain_files(reader).remove(0),
+        );
+        fs::remove_file(&plain_path).unwrap();
+        fs::hard_link(&path, plain_path).unwrap();
+        let index = rusqlite::Connection::open(reader.home.join("blocks/blocks.sqlite")).unwrap();
+        let update = "UPDATE plain_blocks SET linked_mtime = 1 WHERE id = root";
+        assert_eq!(index.execute(update, []), Ok(1));
+        drop(index);
+        if is_edited {
+            overwrite_in_place(reader, PATH, SIZE / 2, b"edited");
+        }
+        let expected = reader.read_file(PATH);
+        assert_eq!(reader.run(&["cat", PATH]).stdout == *content, !is_edited);
+        assert_eq!(path.metadata().unwrap().nlink(), 1);
+        sync_all(&[reader, author]);
+        assert!(author.read_file(PATH) == expected);
+        assert_safe(reader);
+    }
 }
 
 #[test]
 fn equal_file_does_not_inherit_the_mode_of_a_deleted_one() {
-    let Fixture {
+    let Some(Fixture {
         author,
         reader,
         content,
         ..
-    } = &Fixture::new();
+    }) = &Fixture::create()
+    else {
+        return;
+    };
     let read_mode = |path| reader.directory.join(path).metadata().unwrap().mode();
     let expected = read_mode(PATH);
     fs::set_permissions(
@@ -284,20 +347,26 @@ fn equal_file_does_not_inherit_the_mode_of_a_deleted_one() {
 }
 
 #[test]
-fn purge_erases_content_that_was_written_into_another_plain_file() {
-    let Fixture { reader, other, .. } = &Fixture::new();
+fn purged_content_of_an_overwritten_working_file_is_in_no_plain_file() {
+    let Some(Fixture { reader, other, .. }) = &Fixture::create() else {
+        return;
+    };
     overwrite_in_place(reader, PATH, 0, &generate_bytes(2, 3 * SIZE));
     fs::rename(reader.directory.join(PATH), reader.directory.join("c.jpg")).unwrap();
     sync_all(&[reader, other]);
     other.run_ok(&["purge", "c.jpg"]);
     sync_all(&[other, reader]);
     reader.run_ok(&["release", "approve", "--all"]);
-    assert_eq!(list_plain_files(reader), [] as [PathBuf; 0]);
+    let purged_prefix = &generate_bytes(2, 3 * SIZE)[..100];
+    let has_purged_content = |path| fs::read(path).unwrap().starts_with(purged_prefix);
+    assert!(!list_plain_files(reader).into_iter().any(has_purged_content));
 }
 
 #[test]
 fn equal_files_are_independent() {
-    let Fixture { author, reader, .. } = &Fixture::new();
+    let Some(Fixture { author, reader, .. }) = &Fixture::create() else {
+        return;
+    };
     let content = generate_bytes(2, SIZE);
     let paths = ["b.jpg", "c.jpg", "d.jpg"];
     paths
@@ -314,12 +383,15 @@ fn equal_files_are_independent() {
 
 #[test]
 fn received_renames_keep_the_one_copy() {
-    let Fixture {
+    let Some(Fixture {
         author,
         reader,
         content,
         ..
-    } = &Fixture::new();
+    }) = &Fixture::create()
+    else {
+        return;
+    };
     let renames = [
         ("media", "photos", "photos/a.jpg"),
         ("photos/a.jpg", "b.jpg", "b.jpg"),
@@ -336,14 +408,17 @@ fn received_renames_keep_the_one_copy() {
 #[test]
 fn custodian_stores_blocks() {
     for is_removal in [false, true] {
-        let Fixture {
+        let Some(Fixture {
             author,
             reader,
             other,
             content,
             relay,
             ..
-        } = &mut Fixture::new();
+        }) = &mut Fixture::create()
+        else {
+            return;
+        };
         let path = if is_removal { PATH } else { "media/b.jpg" };
         if is_removal {
             other.run_ok(&["sync"]);
@@ -362,12 +437,15 @@ fn custodian_stores_blocks() {
 #[test]
 fn purge_evict_compact_and_leave_remove_the_plain_file() {
     for command in ["purge", "evict", "compact", "leave"] {
-        let Fixture {
+        let Some(Fixture {
             reader,
             other,
             content,
             ..
-        } = &Fixture::new();
+        }) = &Fixture::create()
+        else {
+            return;
+        };
         match command {
             "purge" => {
                 other.run_ok(&["sync"]);
@@ -388,13 +466,16 @@ fn purge_evict_compact_and_leave_remove_the_plain_file() {
 #[test]
 fn restored_or_damaged_home_loses_nothing() {
     for fault in ["older home", "copied home", "no plain file", "no index"] {
-        let Fixture {
+        let Some(Fixture {
             author,
             reader,
             content,
             environment,
             ..
-        } = &Fixture::new();
+        }) = &Fixture::create()
+        else {
+            return;
+        };
         let (backup, second) = (environment.get_path("backup"), generate_bytes(2, SIZE));
         copy_directory(&reader.home, &backup);
         author.write_file("b.wav", &second);
@@ -430,12 +511,15 @@ fn restored_or_damaged_home_loses_nothing() {
 
 #[test]
 fn power_loss_at_each_call_of_a_download_shows_no_partial_file() {
-    let step = std::env::var_os("GANNET_EVERY_FAULT").map_or(17, |_| 1);
+    let step = std::env::var_os("GANNET_EVERY_FAULT").map_or(5, |_| 1);
     let environment = Environment::new_in(Path::new("/dev/shm"));
+    let Some(_mount) = Mount::create_btrfs(&environment.get_path("btrfs")) else {
+        return;
+    };
     let relay = environment.start_relay("relay");
-    let disk = gannet_disk::Disk::create(&environment.get_path("disk")).unwrap();
-    let [author, reader] = environment.create_team(&relay, ["author", "disk/data/reader"]);
-    let mut has_linked = false;
+    let disk = gannet_disk::Disk::create(&environment.get_path("btrfs/disk")).unwrap();
+    let [author, reader] = environment.create_team(&relay, ["author", "btrfs/disk/data/reader"]);
+    let mut has_cloned = false;
     for call_index in (0..).step_by(step) {
         let (path, content) = (
             format!("{call_index}.jpg"),
@@ -450,10 +534,7 @@ fn power_loss_at_each_call_of_a_download_shows_no_partial_file() {
         run_on_disk(&reader, &disk, &["sync"]);
         disk.clear_fault().unwrap();
         let has_finished = disk.get_call_count().unwrap() <= fault_index;
-        // The simulated disk has links of its own, so link counts show nothing.
-        let read_inode = |path: PathBuf| Some(path.metadata().ok()?.ino());
-        let inode = read_inode(reader.directory.join(&path));
-        has_linked |= (list_plain_files(&reader).into_iter()).any(|path| read_inode(path) == inode);
+        has_cloned |= has_finished && has_shared_extents(&reader, &path);
         let mode = match call_index % 3 {
             0 => PowerLoss::DiscardAll,
             _ => PowerLoss::Tear { seed: call_index },
@@ -477,7 +558,7 @@ fn power_loss_at_each_call_of_a_download_shows_no_partial_file() {
         assert_eq!(count_operations(&reader), count_operations(&author));
         assert_eq!(reader.get_status()["conflicts"], json!([]));
         if has_finished {
-            assert!(call_index > 10 && has_linked);
+            assert!(call_index > 10 && has_cloned);
             return;
         }
     }

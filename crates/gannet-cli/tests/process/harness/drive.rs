@@ -71,6 +71,20 @@ impl Mount {
         })
     }
 
+    /// Mounts a new sparse Btrfs image at `path`, or returns `None` where that is not possible.
+    pub fn create_btrfs(path: &Path) -> Option<Self> {
+        fs::create_dir_all(path).unwrap();
+        let image_path = path.with_extension("img");
+        File::create(&image_path).unwrap().set_len(4 << 30).unwrap();
+        let [image_text, path_text] = [&image_path, path].map(|path| path.to_str().unwrap());
+        check_prerequisite(&["mkfs.btrfs", "-q", "-m", "single", image_text])?;
+        check_prerequisite(&["mount", "-o", "loop", image_text, path_text])?;
+        Some(Self {
+            path: path.to_owned(),
+            server: None,
+        })
+    }
+
     /// Shows the directory `source` at `path`, or returns `None` where that is not permitted.
     pub fn bind(source: &Path, path: &Path) -> Option<Self> {
         let [source_text, path_text] = [source, path].map(|directory| {

@@ -218,6 +218,6 @@ fn a_file_that_does_not_fit_says_so_and_a_full_disk_is_freed() {
     fs::write(root.join("filler"), vec![1; 90_000_000]).unwrap_err();
     browser.activate_control("Free space: small.mp4");
     browser.answer_dialog("small.mp4", "Free space");
-    browser.wait_for_text("Freed 2.0 MB");
+    browser.wait_for_text("Freed 4.0 MB");
     check_screen(browser, "files-full-disk");
 }

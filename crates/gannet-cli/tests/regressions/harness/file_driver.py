@@ -80,6 +80,17 @@ def mount_tmpfs(path, options):
     mount_points.append(path)
 
 
+def mount_btrfs(path, size_mib=512):
+    """Mounts a new sparse Btrfs image at path. Requires mkfs.btrfs and create_root(has_mounts=True)."""
+    path.mkdir(parents=True, exist_ok=True)
+    image_path = path.with_suffix(".img")
+    with open(image_path, "wb") as image:
+        image.truncate(size_mib << 20)
+    subprocess.run(["mkfs.btrfs", "-q", "-m", "single", image_path], check=True, capture_output=True)
+    subprocess.run(["mount", "-o", "loop", image_path, path], check=True)
+    mount_points.append(path)
+
+
 def mount_exfat(path, size_mib=1024):
     """Mounts a new sparse exFAT image at path. Requires exfat-fuse and create_root(has_mounts=True)."""
     path.mkdir(parents=True, exist_ok=True)

@@ -203,7 +203,7 @@ impl BlockStore {
         part: &PlainPart,
         chunk: &[u8],
     ) -> io::Result<()> {
-        let file = self.open_unlinked_file(repository, root)?;
+        let file = self.create_plain_file(repository, root)?;
         file.write_all_at(chunk, part.offset)?;
         // The partial pages at both ends are left out, since the neighboring blocks would dirty them again.
         let end = part.offset + part.size;
@@ -212,14 +212,9 @@ impl BlockStore {
         Ok(())
     }
 
-    /// Opens the plain file of `root` for writing, and creates it if it is absent. Fails if it is a user's file too.
-    pub fn open_unlinked_file(
-        &self,
-        repository: &RepositoryId,
-        root: &BlockId,
-    ) -> io::Result<File> {
+    /// Opens the plain file of `root` for writing, and creates it if it is absent. Fails if it is still a hard link of a working file.
+    pub fn create_plain_file(&self, repository: &RepositoryId, root: &BlockId) -> io::Result<File> {
         let path = self.get_plain_path(repository, root);
-        // Even a descriptor that writes nothing would raise an event in the working directory.
         match fs::metadata(&path) {
             Ok(metadata) if gannet_platform::get_link_count(&metadata) > 1 => {
                 return Err(io::ErrorKind::ResourceBusy.into());
@@ -235,7 +230,7 @@ impl BlockStore {
         .open(path)
     }
 
-    /// A plain file has the permissions of a working file, so only the directory keeps other users out.
+    /// A plain file has the permissions that its clone needs, so only the directory keeps other users out.
     fn create_plain_directory(&self, repository: &RepositoryId) -> io::Result<()> {
         let directory = self.get_plain_directory(repository);
         if !directory.is_dir() {

@@ -1,14 +1,14 @@
 //! Plain files: received media whose data blocks are kept decrypted, each at its offset in the content.
 //!
-//! A checkout makes the working file a hard link of the plain file, so the content is written and stored once.
+//! A checkout makes the working file a clone (reflink) of the plain file, so the content is written and stored once.
 //! A read encrypts the block again and checks its id. Only content that a relay holds is kept this way, so a
-//! plain file needs no flush before its checkout, and a write through the link loses nothing but this copy.
+//! plain file needs no flush before its checkout, and its loss is no damage.
 //! `journal/media-stored-once.md` has the reasons.
 
 mod arrival;
 mod rows;
 
-use std::{collections::HashSet, fmt::Debug, fs, io, path::PathBuf, time::UNIX_EPOCH};
+use std::{collections::HashSet, fmt::Debug, fs, io, path::PathBuf};
 
 use gannet_core::{BlockId, PeerKey, RepositoryId, block::VerifiedBlock};
 use gannet_platform::{
@@ -22,19 +22,6 @@ use super::{BlockStore, BlockUsage, ScrubReport, index};
 use crate::{ReachableBlocks, StoreError, error::IoContext};
 
 const DIRECTORY_NAME: &str = "media";
-
-/// Returns the modification time in nanoseconds, or 0 if it is out of range.
-fn get_mtime(metadata: &vfs::Metadata) -> i64 {
-    (metadata.modified)
-        .and_then(|time| {
-            time.duration_since(UNIX_EPOCH)
-                .ok()?
-                .as_nanos()
-                .try_into()
-                .ok()
-        })
-        .unwrap_or(0)
-}
 
 /// A block of a plain file's tree, and the range of the content in and below it.
 #[derive(Clone, PartialEq, Eq)]
@@ -86,52 +73,13 @@ impl BlockStore {
         self.read_plain_rows(|connection| rows::list_present(connection, repository, root))
     }
 
-    /// Returns whether the plain file of `root` has never been a working file, whose mode and owner it would still have.
-    pub fn can_link_plain_file(
-        &self,
-        repository: &RepositoryId,
-        root: &BlockId,
-    ) -> Result<bool, StoreError> {
-        self.read_plain_rows(|connection| rows::can_link(connection, repository, root))
-    }
-
-    /// Records that the plain file of `root` is about to become a working file, with its present modification time.
-    pub fn record_plain_link(
-        &self,
-        repository: &RepositoryId,
-        root: &BlockId,
-    ) -> Result<(), StoreError> {
-        let path = self.get_plain_path(repository, root);
-        let mtime = get_mtime(&vfs::metadata(&path).with_path("inspect", &path)?);
-        (self.get_index()).write_recomputable(|connection| {
-            rows::set_linked_mtime(connection, repository, root, mtime)
+    /// Replaces with their intact blocks the plain files that an earlier build has made hard links of working files.
+    pub(super) fn pack_linked_plain_files(&self) -> Result<(), StoreError> {
+        let linked = self.read_plain_rows(rows::list_linked_roots)?;
+        linked.iter().try_for_each(|(repository, root)| {
+            self.pack_plain_files(repository, &[*root])?;
+            self.reconcile_repository(repository)
         })
-    }
-
-    /// Replaces with their intact blocks the plain files that were modified as working files, and those
-    /// working files' former links that have at most `max_link_count` names. Returns whether there was any.
-    pub(crate) fn pack_modified_plain_files(
-        &self,
-        repository: &RepositoryId,
-        max_link_count: u64,
-    ) -> Result<bool, StoreError> {
-        let mut linked =
-            self.read_plain_rows(|connection| rows::list_linked_roots(connection, repository))?;
-        linked.retain(|(root, mtime)| {
-            !vfs::metadata(self.get_plain_path(repository, root)).is_ok_and(|metadata| {
-                get_mtime(&metadata) == *mtime && metadata.link_count > max_link_count
-            })
-        });
-        for (root, _) in &linked {
-            match self.pack_plain_files(repository, &[*root]) {
-                Err(error) if error.is_out_of_space() => self.check_plain_file(repository, root)?,
-                result => result?,
-            }
-        }
-        if !linked.is_empty() {
-            self.remove_dropped_plain_files()?;
-        }
-        Ok(!linked.is_empty())
     }
 
     /// Moves into the packs every plain file that has a block at or below one of `roots`.
@@ -156,7 +104,7 @@ impl BlockStore {
         self.pack_plain_files(repository, &Vec::from_iter(plain_roots))
     }
 
-    /// Moves the blocks in the plain files of `roots` into the packs. Call [`Self::remove_dropped_plain_files`] later.
+    /// Moves the blocks in the plain files of `roots` into the packs.
     pub fn pack_plain_files(
         &self,
         repository: &RepositoryId,
@@ -176,7 +124,7 @@ impl BlockStore {
             self.read_plain_file(repository, root, |block| writer.put(block))?;
         }
         writer.flush()?;
-        self.drop_plain_files(repository, roots)
+        self.remove_plain_files(repository, roots)
     }
 
     /// Reads the plain file of `root`, and evicts that root unless the file gives all its blocks.
@@ -212,8 +160,6 @@ impl BlockStore {
         if self.get_options().plain_file_hooks.is_none() {
             return Ok(false);
         }
-        // A former working file may have the content of any other file, also of a purged one.
-        let has_packed = self.pack_modified_plain_files(repository, 1)?;
         // It is listed first, since a file is created after its rows.
         let directory = self.get_plain_directory(repository);
         let names = match fs::read_dir(&directory) {
@@ -232,14 +178,13 @@ impl BlockStore {
         match self.pack_plain_files(repository, &unused) {
             // A purge must not wait for space.
             Err(error) if error.is_out_of_space() => {
-                self.drop_plain_files(repository, &unused)?;
+                self.remove_plain_files(repository, &unused)?;
                 (self.get_index())
                     .write(|connection| index::record_loss(connection, repository))?;
             }
             result => result?,
         }
-        self.remove_dropped_plain_files()?;
-        Ok(has_packed || !unused.is_empty())
+        Ok(!unused.is_empty())
     }
 
     /// Returns what the plain files of `repository` hold.
@@ -319,7 +264,7 @@ impl BlockStore {
         }
     }
 
-    /// Returns `None` if the file is gone, or a user has made it unreadable. Reading it keeps its access time.
+    /// Returns `None` if the file is gone, or unreadable.
     fn open_plain_file(
         &self,
         repository: &RepositoryId,
@@ -358,7 +303,7 @@ impl BlockStore {
     }
 
     /// Calls `visit` with each block that the plain file of `root` still gives, and evicts `root` if it lacks any.
-    /// That is no damage: a program may have written the file, and a relay holds the content.
+    /// That is no damage: power loss may have torn the file, and a relay holds the content.
     fn read_plain_file(
         &self,
         repository: &RepositoryId,
@@ -377,10 +322,6 @@ impl BlockStore {
             return Ok(());
         }
         self.forget_roots(repository, &[*root])?;
-        let metadata = vfs::metadata(self.get_plain_path(repository, root));
-        if metadata.is_ok_and(|metadata| metadata.link_count > 1) {
-            self.drop_plain_files(repository, &[*root])?;
-        }
         // The rest of a download that power loss has torn need not be fetched again.
         self.get_index().write(|connection| {
             for id in &lost_ids {
@@ -391,8 +332,8 @@ impl BlockStore {
         })
     }
 
-    /// Deletes the rows of `roots`, and leaves their files to [`Self::remove_dropped_plain_files`].
-    fn drop_plain_files(
+    /// Deletes the rows of `roots`, and then their files.
+    fn remove_plain_files(
         &self,
         repository: &RepositoryId,
         roots: &[BlockId],
@@ -403,27 +344,20 @@ impl BlockStore {
         self.get_index().write(|connection| {
             (roots.iter()).try_for_each(|root| rows::delete_root(connection, repository, root))
         })?;
-        (self.0.dropped_plain_files.lock()).extend(roots.iter().map(|root| (*repository, *root)));
-        Ok(())
-    }
-
-    /// Removes the plain files whose rows this handle has deleted. That changes the ctime of their
-    /// working files, so a commit calls it only once it has read those.
-    pub fn remove_dropped_plain_files(&self) -> Result<(), StoreError> {
-        let dropped = std::mem::take(&mut *self.0.dropped_plain_files.lock());
-        let mut directories = HashSet::new();
-        for (repository, root) in &dropped {
-            if !self.list_plain_parts(repository, root)?.is_empty() {
-                continue;
-            }
+        let mut has_removed = false;
+        for root in roots {
             let path = self.get_plain_path(repository, root);
             match fs::remove_file(&path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
                 result => result.with_path("remove", &path)?,
             }
-            directories.insert(self.get_plain_directory(repository));
+            has_removed = true;
         }
-        // Power loss must not bring back purged content.
-        (directories.iter()).try_for_each(|path| vfs::sync_directory(path).with_path("sync", path))
+        if has_removed {
+            // Power loss must not bring back purged content.
+            let directory = self.get_plain_directory(repository);
+            vfs::sync_directory(&directory).with_path("sync", &directory)?;
+        }
+        Ok(())
     }
 }

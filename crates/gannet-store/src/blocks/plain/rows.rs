@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// `plain_blocks` has each known block of the tree of `root`. Only a data block that is in the file has a `length`.
-/// The row of a root has `linked_mtime`, in nanoseconds, once its file has become a working file.
+/// The row of a root has `linked_mtime` only if a build before 0.5.0 made its file a hard link of a working file.
 pub(crate) const PLAIN_UPGRADE: &str = "
     CREATE TABLE plain_blocks (
         repository INTEGER NOT NULL, id BLOB NOT NULL, root BLOB NOT NULL, key BLOB NOT NULL,
@@ -153,41 +153,18 @@ fn query_roots(
         .collect::<Result<_, _>>()?)
 }
 
-/// Returns the roots whose files have become working files, each with its `linked_mtime`.
+/// Returns the roots that have a `linked_mtime`, each with its repository.
 pub(super) fn list_linked_roots(
     connection: &Connection,
-    repository: &RepositoryId,
-) -> Result<Vec<(BlockId, i64)>, StoreError> {
-    let mut select = connection.prepare_cached(in_repository!(
-        "SELECT id, linked_mtime FROM plain_blocks INDEXED BY plain_blocks_linked",
-        "AND linked_mtime IS NOT NULL"
-    ))?;
-    let rows = select.query_map([repository.0], |row| {
-        Ok((BlockId(row.get(0)?), row.get(1)?))
+) -> Result<Vec<(RepositoryId, BlockId)>, StoreError> {
+    let mut select = connection.prepare(
+        "SELECT r.id, p.id FROM plain_blocks p INDEXED BY plain_blocks_linked
+         JOIN block_repositories r ON r.number = p.repository WHERE linked_mtime IS NOT NULL",
+    )?;
+    let rows = select.query_map([], |row| {
+        Ok((RepositoryId(row.get(0)?), BlockId(row.get(1)?)))
     })?;
     Ok(rows.collect::<Result<_, _>>()?)
-}
-
-pub(super) fn can_link(
-    connection: &Connection,
-    repository: &RepositoryId,
-    root: &BlockId,
-) -> Result<bool, StoreError> {
-    let select = in_repository!(
-        "SELECT 1 FROM plain_blocks",
-        "AND id = ?2 AND linked_mtime IS NULL"
-    );
-    Ok((connection.prepare_cached(select)?).exists((repository.0, root.0))?)
-}
-
-pub(super) fn set_linked_mtime(
-    connection: &Connection,
-    repository: &RepositoryId,
-    root: &BlockId,
-    mtime: i64,
-) -> Result<(), StoreError> {
-    let update = in_repository!("UPDATE plain_blocks SET linked_mtime = ?3", "AND id = ?2");
-    Ok(_ = (connection.prepare_cached(update)?).execute((repository.0, root.0, mtime))?)
 }
 
 /// Records whether `block` is in its file, and returns whether it has a row.

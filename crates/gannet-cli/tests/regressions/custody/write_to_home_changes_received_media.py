@@ -29,4 +29,6 @@ if not IS_CONTROL:
     subprocess.run(command, check=True)
 sync_devices(bob, alice)
 states = [(device.read_file("a.jpg") == expected, os.access(device.directory / "a.jpg", os.X_OK)) for device in (bob, alice)]
-report_result(states == [(True, False)] * 2, "both devices have the last content, not executable", f"(has content, is executable): {states}")
+report_result(
+    states == [(True, False)] * 2, "both devices have the last content, not executable", f"(has content, is executable): {states}"
+)

@@ -66,3 +66,22 @@ in about 1,200 CSV histories (most with chunks of a few bytes) and 1,270 databas
 - **The catch-up, a rename of 100,000 files, an append to an open log and a correction in a large CSV file** are continued in [checkout-stages.md](checkout-stages.md).
 - **An edited workbook** is still searched whole.
 - **Polling of open files** on macOS and Windows has only a unit test.
+
+## Figures of 0.3.0, beside geodiff
+
+These ran on a shared, overloaded machine with 32 cores. The scripts in `scripts/merging` need GDAL's Python package, and take the `gannet` binary as their first argument.
+
+| Command | Result |
+|---|---|
+| `season.py --old-binary RELEASE_0_2_0` | 8 devices, 30 rounds, kills, peers and bundles: the expected rows and links on every device. No refusal with 0, 70 or 200 initial rows. With 70 the counts, up to 99, can look like ids, so another order of syncs may show the [question](../docs/merging.md#columns-that-may-hold-feature-ids) |
+| `compare_geodiff.py cost --count 5` | 20 rows from each of 4 devices, 396 MB: the whole sync takes 1.8 to 2.4 s and 98 to 111 MB, and geodiff's rebase 10.5 to 13.8 s. The merge sends no content, and the next edit 10 to 14 kB for 61 new rows |
+| `hostile.py` | Each of 9 damaged or costly databases is refused, or merged without running its code, within 29 s and 100 MB |
+| `compare_geodiff.py rows --count 150` | See below |
+
+| geodiff | Gannet | Cases | Reason for a difference |
+|---|---|---|---|
+| Merges | The same rows and links | 53 | |
+| Merges | The same rows, other links | 58 | geodiff's links do not follow new ids. It refuses declared foreign keys, so its copy has none |
+| Merges | Refuses | 9 | One side changed a row that the other deleted |
+| Merges | Refuses | 3 | Both deleted a link from a table without a primary key, and one added a link |
+| Conflict | Refuses | 27 | |

@@ -17,3 +17,20 @@
 | Status | 176 | 189 | 244 |
 | `list_files`, 2 files | 10 | 52 | 87 |
 | Reading 1 MB | 385 | 1,827 | 4,305 |
+
+## The time of each call when the bindings were written
+
+These are microseconds from one run of `scripts/test-bindings.sh release`, on 32 cores at a load average of 134. Expect noise
+in every call that waits for the disk or the relay.
+
+| Call | Samples | Rust | Python | Kotlin |
+|---|---|---|---|---|
+| `apply`, 10 bytes | Median of 50 | 2,302 | 3,077 | 5,319 |
+| Unchanged `sync` | Median of 50 | 11,804 | 12,204 | 16,036 |
+| `get_status_json` | Median of 50 | 178 | 205 | 1,117 |
+| `list_files`, 2 files | Median of 50 | 9 | 56 | 571 |
+| `read_file`, 1 MB | Median of 50 | 447 | 1,782 | 5,493 |
+| `join` | 1 | 191,406 | 89,449 | 191,523 |
+| `apply`, 1 MB | 1 | 16,320 | 15,507 | 26,265 |
+| `sync` of those files | 1 | 58,586 | 16,884 | 26,752 |
+| `wait_for_changes`, with a change pending | 1 | 55 | 209 | 12,199 |

@@ -215,3 +215,11 @@ On ntfs-3g a lease does not see a descriptor of another link to the file, so a w
 ## Not done
 
 Open-file detection on macOS, extended attributes on macOS, alternate data streams, and notifications between processes on Windows.
+
+## Runs under Wine on an overloaded machine
+
+The build is unoptimized. On an overloaded machine, `relay::bandwidth_limits_bound_the_bytes_of_a_timed_sync` and
+`round_trips::append_takes_one_round_trip_and_a_thousand_missed_ones_two` have exceeded their timeouts.
+
+With `GANNET_SOAK_SEED` from 1 to 32, eight at once on an overloaded machine, 31 runs passed. In the other, a command exited with
+status 66 and no output, probably in Wine's loader.

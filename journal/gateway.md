@@ -94,3 +94,22 @@ The first read in a repository whose content was deferred still changes the sele
 
 `test_compacted_laptop_merges_offline` failed in 9 of 64 runs, with a conflict and no lost row. Compaction kept a client's base, but dropped a block of the common ancestor of the file's current merge,
 whenever the repository's seed cut that version into two chunks. It now keeps every version of a table that a client has. That costs a pass over the history per compaction, which was not timed.
+
+## Times when the gateway was written
+
+`scripts/measure-gateway.py GANNET_BINARY` ran a release build on loopback, with its data in memory, on a shared 32-core machine with a load average of about 100.
+The repository had 100,000 unfetched files in 100 directories. It checks every answer.
+
+| Request | Median | Slowest |
+|---|---|---|
+| List 1,000 entries: all properties; QField's three | 22 ms; 15 ms | 32 ms; 22 ms |
+| List the root; the whole tree | 7 ms; 1.6 s | |
+| Read a 4 kB file that only the relay holds | 34 ms | 0.6 s |
+| Upload a photograph of 2.7 MB | 23 ms | 37 ms |
+| Read 16 KiB of a 1 GB file | 1.1 ms | 4.5 ms |
+
+| A file of 1 GB | Rate | The daemon's memory grew by |
+|---|---|---|
+| Upload | 353 MB/s | 21 MB |
+| First download, which verifies it first | 768 MB/s | 51 MB |
+| Second download | 1,073 MB/s | 3 MB |

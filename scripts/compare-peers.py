@@ -16,7 +16,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from peers.cases import CASES, Schedule, Trial
-from peers.gannet import Gannet
+from peers.gannet import Gannet, GannetOverTcp
 from peers.git import Git
 from peers.libraries import Automerge, Hypercore
 from peers.rsync import Rsync
@@ -30,13 +30,13 @@ Results = dict[str, dict[str, list[float]]]
 
 SYSTEMS: dict[str, type[System]] = {
     "gannet": Gannet,
+    "gannet-tcp": GannetOverTcp,
     "git": Git,
     "rsync": Rsync,
     "syncthing": Syncthing,
     "hypercore": Hypercore,
     "automerge": Automerge,
 }
-MAX_LATE_FRACTION = 0.05
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -106,10 +106,16 @@ def assign_cores(index: int, system_count: int, has_link: bool) -> Cores:
     return Cores(own[:2], own[-2:], cores[count * system_count :] or cores)
 
 
+def select_systems(arguments: argparse.Namespace, case_name: str) -> list[str]:
+    case = CASES[case_name]
+    # On loopback Gannet uses TCP by default.
+    excluded_names = case.excluded_systems + (() if case.link else ("gannet-tcp",))
+    return [name for name in arguments.systems if name not in excluded_names]
+
+
 def run_case(arguments: argparse.Namespace, case_name: str) -> Results:
     """Returns the figures of the systems that passed."""
-    excluded_names = CASES[case_name].excluded_systems
-    names = [name for name in arguments.systems if name not in excluded_names]
+    names = select_systems(arguments, case_name)
     if CASES[case_name].link and len(os.sched_getaffinity(0)) <= 2 * len(names):
         print(f"{case_name}: valid times need {2 * len(names) + 1} cores")
     schedule = Schedule(len(names))
@@ -138,15 +144,12 @@ def print_results(results: Results) -> None:
             for name, figures in results.items()
             if figure in figures
         }
-        if figure.endswith("_late_fraction"):
-            if max(medians.values()) > MAX_LATE_FRACTION:
-                print(f"{figure} exceeds {MAX_LATE_FRACTION}: {medians}")
-            continue
         cells = [
             format_number(medians[name]) if name in medians else "-" for name in results
         ]
         gannet_median = medians.pop("gannet", None)
-        if gannet_median and medians:
+        medians.pop("gannet-tcp", None)
+        if gannet_median and medians and not figure.endswith("_late_fraction"):
             cells.append(f"{min(medians.values()) / gannet_median:.2f}")
         print(figure, *cells, flush=True)
 
@@ -165,8 +168,7 @@ def main() -> None:
         print(f"{case_name}: {time.monotonic() - start_time:.0f} s")
         if results:
             print_results(results)
-        excluded_names = CASES[case_name].excluded_systems
-        for name in set(arguments.systems).difference(excluded_names, results):
+        for name in set(select_systems(arguments, case_name)).difference(results):
             has_failed = True
             print(f"{name} failed: see {arguments.directory}/{case_name}-{name}.log")
     sys.exit(has_failed)

@@ -89,6 +89,14 @@ class Gannet(System):
         return directory
 
 
+class GannetOverTcp(Gannet):
+    """The fallback for networks that drop UDP."""
+
+    def start_server(self) -> None:
+        super().start_server()
+        self.client = ["env", "GANNET_TRANSPORT=tcp", *self.client]
+
+
 def select_repository(device: Command, index: int) -> Command:
     return [*device, "--repository", f"survey{index}"]
 

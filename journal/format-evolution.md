@@ -36,3 +36,15 @@ log and skip the new frames. So the log's first frame is rewritten in place. The
   version and changed no file, apart from creating an empty lock file. It also refused the log without its index, and a new bundle.
 - Changing the signing key derivation, the block nonce and two change kinds together failed 6 vector tests, among them the one for each.
   Changing the payload key derivation alone failed 2.
+
+## The data of all four releases in 0.5.0
+
+The fixtures had no file above 1 MiB that does not compress, and no test moved a relay of 0.1.0 to 0.3.0 into a bucket. Nothing was lost in these checks:
+
+| Check | Releases | In CI |
+|---|---|---|
+| `bucket::releases`: each fixture's relay is uploaded, wiped, rebuilt and cloned | All | Yes |
+| The same for a live program, with media, a conflict, a merged table, a purge, two compacted homes, and unpushed and uncommitted edits | All | From 0.2.0 on. `GANNET_0_1_0` adds the first, whose build would lengthen CI. |
+| Three daemons and their relay are killed during limited transfers of 36 MB, with an eviction, a rename and an open database. Then all are upgraded, and every file is compared. | All, 3 seeds each | No |
+
+`scripts/build-release.sh` could not build 0.1.0, whose package had another name.

@@ -5,7 +5,10 @@ use std::{
     future::ready,
     io::{SeekFrom, Write},
     pin::Pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
@@ -52,6 +55,8 @@ pub(crate) struct Exchange {
     pub spool: Mutex<Option<Spool>>,
     /// Why a call failed, which `FsError` cannot say.
     pub failure: Mutex<Option<Failure>>,
+    /// Whether the body's last read records the download, so that one which is cut earlier gives the client no base.
+    pub has_unrecorded_download: AtomicBool,
 }
 
 pub(crate) struct Spool {
@@ -78,6 +83,19 @@ struct OpenFile {
 }
 
 impl Exchange {
+    /// Records that the client has the file of this request, if that is a `GET`.
+    pub fn record_download(&self) -> Result<(), Failure> {
+        if let (Location::Within(access, Some(path)), Some(Node::File(file))) =
+            (&self.location, &self.node)
+            && self.reader.is_some()
+            && !self.client.is_read_only
+        {
+            block_in_place(|| access.editor.record_download(file))?;
+            (self.handler.cache).remove_unsettled_upload(&access.to_client_path(path));
+        }
+        Ok(())
+    }
+
     fn to_metadata(&self, node: Node) -> Metadata {
         let file = match node {
             Node::Directory => None,
@@ -274,8 +292,13 @@ impl DavFile for OpenFile {
         let Some(reader) = &self.exchange.reader else {
             return finish(Err(FsError::GeneralFailure));
         };
-        let result = block_in_place(|| reader.read_range(range)).map_err(Failure::from);
-        finish(self.exchange.check_result(result).map(Bytes::from))
+        let exchange = &self.exchange;
+        let is_last = matches!(&exchange.node, Some(Node::File(file)) if range.end >= file.size);
+        let mut result = block_in_place(|| reader.read_range(range)).map_err(Failure::from);
+        if is_last && exchange.has_unrecorded_download.swap(false, Relaxed) {
+            result = result.and_then(|bytes| exchange.record_download().map(|()| bytes));
+        }
+        finish(exchange.check_result(result).map(Bytes::from))
     }
 
     fn seek(&mut self, position: SeekFrom) -> FsFuture<'_, u64> {

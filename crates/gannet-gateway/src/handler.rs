@@ -3,7 +3,7 @@
 use std::{
     io,
     panic::AssertUnwindSafe,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -139,6 +139,7 @@ impl Handler {
             listing: Mutex::default(),
             spool: Mutex::default(),
             failure: Mutex::default(),
+            has_unrecorded_download: false.into(),
         };
         let mut change = None;
         match (head.method.as_str(), &exchange.node) {
@@ -174,15 +175,12 @@ impl Handler {
             })?;
             return change.apply(&exchange, response).await;
         }
-        if let (Location::Within(access, Some(path)), Some(Node::File(file))) =
-            (&exchange.location, &exchange.node)
-            && exchange.reader.is_some()
-            && !exchange.client.is_read_only
-            && (is_accepted || response.status() == StatusCode::NOT_MODIFIED)
-        {
-            block_in_place(|| access.editor.record_download(file))?;
-            self.cache
-                .remove_unsettled_upload(&access.to_client_path(path));
+        let is_recorded_later = response.status() == StatusCode::OK
+            && matches!(&exchange.node, Some(Node::File(file)) if file.size > READ_BYTES as u64);
+        if is_recorded_later {
+            exchange.has_unrecorded_download.store(true, Relaxed);
+        } else if is_accepted || response.status() == StatusCode::NOT_MODIFIED {
+            exchange.record_download()?;
         }
         Ok(response)
     }

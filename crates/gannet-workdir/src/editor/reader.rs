@@ -40,7 +40,7 @@ impl Editor {
         ))
     }
 
-    /// Records durably that the client may now have `file`. Call it before the client gets any of it.
+    /// Records durably that the client may now have `file`. Call it before the client gets the last bytes that it has requested.
     pub fn record_download(&self, file: &EditorFile) -> Result<()> {
         let Some(entry) = &file.entry else {
             return Ok(());

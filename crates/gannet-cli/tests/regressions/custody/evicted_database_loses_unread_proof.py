@@ -1,9 +1,11 @@
 # Bug: unread9-2
-# Variants: --read
+# Variants: --read --killed
+# Requires: strace
 """OF-8: Bob evicts and pins an unread update of a database. A program then exports its own rows over the file.
 
 The update counts as read, so the export replaces it with only a notice. --control: no eviction, and the update is kept.
 --read: Bob reads the update before the eviction, so the export is an ordinary edit.
+--killed: the eviction is killed just before it removes the file.
 """
 
 from survey import *
@@ -27,7 +29,11 @@ def main():
     if "--read" in sys.argv:
         (bob.directory / PATH).read_bytes()
     if not IS_CONTROL:
-        bob.run("evict", PATH)
+        if "--killed" in sys.argv:
+            tracer = ["strace", "-f", "-o", "/dev/null", "-P", bob.directory / ".gannet/staging", "-e", "inject=/^rename:signal=KILL"]
+            bob.run("evict", PATH, prefix=tracer, expected=(-9,))
+        else:
+            bob.run("evict", PATH)
         bob.run("pin", PATH)
         sync_devices(bob)
     export_rows(bob, "save")

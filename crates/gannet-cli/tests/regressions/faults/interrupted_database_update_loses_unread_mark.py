@@ -1,10 +1,11 @@
 # Bug: power6-16
-# Variants: --read
+# Variants: --read --wal
 # Requires: strace
 """A sync is killed right after it has updated a database in place. A stale copy then replaces that unread update (OF-8).
 
 The copy has too few of the earlier rows for its content to show its base. With --control, the sync is not killed.
 With --read, an application reads the update before the recovery, so the copy must count as an ordinary edit.
+With --wal, the database is in WAL mode, and the kill precedes the checkpoint.
 """
 
 import contextlib
@@ -16,7 +17,7 @@ import time
 
 from power_disk import IS_CONTROL, compare_values, create_team, driver, read_files, require_set_up, run_main, set_up
 
-IS_READ = "--read" in sys.argv
+IS_READ, IS_WAL = "--read" in sys.argv, "--wal" in sys.argv
 
 
 def run_script(path, script):
@@ -30,14 +31,17 @@ def main():
     create_team(relay.url, [author, colleague])
     path, copy_path = author.directory / "nests.sqlite", root / "copy.sqlite"
     run_script(path, "CREATE TABLE nests (id INTEGER PRIMARY KEY, site); INSERT INTO nests VALUES (1, 'a'), (2, 'b'), (3, 'c'), (4, 'd')")
+    if IS_WAL:
+        run_script(path, "PRAGMA journal_mode = WAL")
     shutil.copy(path, copy_path)
     author.run("sync")
     colleague.run("sync")
     run_script(colleague.directory / path.name, "INSERT INTO nests VALUES (5, 'north cliff')")
     colleague.run("sync")
-    tracer = ["strace", "-f", "-o", "/dev/null", "-P", author.directory / ".gannet/staging", "-e", "inject=/^rename:signal=KILL"]
+    traced_path, call = (path, "pwrite64") if IS_WAL else (author.directory / ".gannet/staging", "/^rename")
+    tracer = ["strace", "-f", "-o", "/dev/null", "-P", traced_path, "-e", f"inject={call}:signal=KILL"]
     author.run("sync", prefix=[] if IS_CONTROL else tracer, expected=(0,) if IS_CONTROL else (-9,))
-    with open(path, "rb", opener=lambda name, flags: os.open(name, flags | os.O_NOATIME)) as file:
+    with open(f"{path}-wal" if IS_WAL else path, "rb", opener=lambda name, flags: os.open(name, flags | os.O_NOATIME)) as file:
         require_set_up(b"north cliff" in file.read(), "the kill preceded the update")
     if IS_READ:
         # File times advance in clock ticks of up to 10 ms.

@@ -1,6 +1,8 @@
 //! The bit order and the Huffman codes of RFC 1951.
 
 const MAX_CODE_BITS: usize = 15;
+/// The longest code that [`HuffmanCode::read_symbol`] finds with one lookup.
+const LOOKUP_BITS: u32 = 10;
 
 /// Reads bits, starting with the least significant one of each byte.
 #[derive(Clone)]
@@ -25,6 +27,9 @@ pub(super) struct HuffmanCode {
     symbols: Vec<u16>,
     /// Each symbol's code in stream order, and its length, which is 0 for an unused symbol.
     codes: Vec<(u16, u8)>,
+    /// By the next bits of the input, their symbol and its code length, which is 0 if no code fits in them.
+    /// Its length is a power of two, and follows the longest code, so that a block of few symbols is cheap.
+    lookup_table: Vec<(u16, u8)>,
 }
 
 impl<'a> BitReader<'a> {
@@ -34,11 +39,23 @@ impl<'a> BitReader<'a> {
 
     /// Reads a number of at most 16 bits.
     pub fn read_bits(&mut self, bit_count: u32) -> Option<u16> {
-        (0..bit_count).try_fold(0, |value, index| {
-            let bit = self.bytes.get(self.position / 8)? >> (self.position % 8) & 1;
-            self.position += 1;
-            Some(value | u16::from(bit) << index)
-        })
+        let value = self.peek_bits() & ((1 << bit_count) - 1);
+        self.skip_bits(bit_count).map(|()| value as u16)
+    }
+
+    /// Returns at least the next 25 bits, with zeros beyond the end of the input.
+    fn peek_bits(&self) -> u32 {
+        let rest = &self.bytes[self.position / 8..];
+        let word = match rest.first_chunk() {
+            Some(bytes) => u32::from_le_bytes(*bytes),
+            None => (rest.iter().rev()).fold(0, |word, byte| word << 8 | u32::from(*byte)),
+        };
+        word >> (self.position % 8)
+    }
+
+    fn skip_bits(&mut self, bit_count: u32) -> Option<()> {
+        let end = self.position + bit_count as usize;
+        (end <= self.bytes.len() * 8).then(|| self.position = end)
     }
 
     /// Skips to the next byte boundary, unless a skipped bit is set.
@@ -113,14 +130,32 @@ impl HuffmanCode {
             codes[usize::from(symbol)] = (u16::try_from(next_code).ok()?.reverse_bits(), length);
             next_code += 1 << (16 - length);
         }
+        let max_length = symbols.last().map_or(0, |last| lengths[usize::from(*last)]);
+        let table_bits = LOOKUP_BITS.min(max_length.into());
+        let mut lookup_table = vec![(0, 0); 1 << table_bits];
+        for &symbol in &symbols {
+            let (code, length) = codes[usize::from(symbol)];
+            if u32::from(length) <= table_bits {
+                (lookup_table[code.into()..].iter_mut().step_by(1 << length))
+                    .for_each(|entry| *entry = (symbol, length));
+            }
+        }
         Some(Self {
             counts,
             symbols,
             codes,
+            lookup_table,
         })
     }
 
     pub fn read_symbol(&self, input: &mut BitReader) -> Option<usize> {
+        match self.lookup_table[input.peek_bits() as usize & (self.lookup_table.len() - 1)] {
+            (_, 0) => self.read_symbol_bitwise(input),
+            (symbol, length) => input.skip_bits(length.into()).map(|()| symbol.into()),
+        }
+    }
+
+    fn read_symbol_bitwise(&self, input: &mut BitReader) -> Option<usize> {
         // `offset` counts from the first code of the current length.
         let (mut offset, mut first_index) = (0, 0);
         for count in self.counts[1..].iter().map(|count| usize::from(*count)) {

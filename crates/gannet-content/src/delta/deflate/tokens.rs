@@ -43,7 +43,7 @@ struct BlockCodes {
 enum BlockKind {
     Stored,
     Fixed,
-    Dynamic(BlockCodes),
+    Dynamic(Box<BlockCodes>),
 }
 
 /// The part of a block that follows its header.
@@ -173,7 +173,7 @@ fn copy_block_header(input: &mut BitReader, output: &mut BitWriter) -> Option<(b
     let kind = match input.read_bits(2)? {
         0 => BlockKind::Stored,
         1 => BlockKind::Fixed,
-        2 => BlockKind::Dynamic(BlockCodes::read_dynamic(input)?),
+        2 => BlockKind::Dynamic(BlockCodes::read_dynamic(input)?.into()),
         _ => return None,
     };
     output.copy_bits(start, input.position)?;

@@ -260,6 +260,8 @@ struct Committer<'a> {
     /// The contents of the missing executable files, which keep their flag in a rename where modes are not stored.
     missing_executables: HashSet<Digest>,
     unread_deletions: KeptUpdates,
+    /// The paths with a new version that may be parts of a [`FileSet`].
+    written_parts: HashSet<TreePath>,
     batch: Batch,
     report: CommitReport,
 }
@@ -318,6 +320,7 @@ impl<'a> Committer<'a> {
                 .map(|record| *record.content.get_digest())
                 .collect(),
             unread_deletions: workdir.find_unread_deletions(scan),
+            written_parts: HashSet::new(),
             batch: Batch::default(),
             report,
         })
@@ -506,6 +509,7 @@ impl<'a> Committer<'a> {
                     && tree.find_deletion(&path)?.is_some()
                     && tree.get_file(&path)?.is_none();
                 let base = base.filter(|base| !base.versions.is_empty() && !is_recreated);
+                (self.written_parts).extend(FileSet::find(&path).map(|_| path.clone()));
                 batch.files.push(WrittenFile {
                     path: path.clone(),
                     content,

@@ -347,7 +347,9 @@ impl<'a> Installer<'a> {
         if is_withdrawn {
             // As in an exchange, a failure only leaves the slot empty.
             let displaced_name = gannet_platform::format_displaced_name(&slot);
-            let _ = (self.staging).rename_to_private(&displaced_name, &self.staging, &slot);
+            let rename = || (self.staging).rename_to_private(&displaced_name, &self.staging, &slot);
+            // A rename that consists of `link` and `unlink` leaves the slot if the second fails.
+            let _ = rename().or_else(|_| self.staging.remove_file(&slot).and_then(|()| rename()));
         }
         reach_fault_point()?;
         if let Some(old) = &old

@@ -539,8 +539,15 @@ impl State {
             return Ok(());
         }
         let unread_records = self.list_unread_removals(update)?;
-        self.unread_links
-            .remove_superseded(&update.records, |path| self.get_record(path).ok().flatten());
+        let remove_links = || {
+            (self.unread_links)
+                .remove_superseded(&update.records, |path| self.get_record(path).ok().flatten())
+        };
+        // The version of a refused deletion stays live, so its record without the link would make that deletion stand.
+        let needs_links = !update.refused_deletions.is_empty();
+        if !needs_links {
+            remove_links();
+        }
         self.database.write(|connection| {
             write_update(connection, update)?;
             let bytes = &mut SecretBytes(Vec::with_capacity(2 * gannet_model::MAX_PATH_BYTES)).0;
@@ -553,8 +560,13 @@ impl State {
                     .prepare_cached("UPDATE removed_files SET record = ? WHERE path = ?")?)
                 .execute((&*bytes, path.as_str()))?;
             }
-            Ok(())
-        })
+            Ok::<_, StoreError>(())
+        })?;
+        if needs_links {
+            self.sync()?;
+            remove_links();
+        }
+        Ok(())
     }
 
     /// Returns the records that `update` removes, and whose link proves that nothing read their file.

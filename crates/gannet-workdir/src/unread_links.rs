@@ -120,17 +120,24 @@ impl UnreadLinks {
         fs::exists(&self.directory)
     }
 
-    /// Replaces the link of `path` with a marker, or keeps it if that fails. The link of a missing file
-    /// goes first if the disk is too full for the marker.
-    fn replace_with_marker(&self, path: &str, is_missing: bool) {
-        let create_marker = || fs::File::create(self.get_marker_path(path));
-        match create_marker() {
-            Ok(_) => self.remove(path),
+    /// Creates the marker of `path`, and returns whether it did. The link of a missing file goes first if the
+    /// disk is too full for the marker.
+    fn create_marker(&self, path: &str, is_missing: bool) -> bool {
+        let create_file = || fs::File::create(self.get_marker_path(path));
+        match create_file() {
             Err(error) if is_missing && is_disk_full(&error) => {
                 self.remove(path);
-                let _ = create_marker();
+                create_file().is_ok()
             }
-            Err(_) => {}
+            result => result.is_ok(),
+        }
+    }
+
+    /// Removes the links of `marked_paths` once their markers are durable, or keeps them if that fails.
+    fn remove_marked_links(&self, marked_paths: &[TreePath]) {
+        let sync_markers = || Directory::open(&self.directory)?.sync();
+        if !marked_paths.is_empty() && sync_markers().is_ok() {
+            marked_paths.iter().for_each(|path| self.remove(path));
         }
     }
 
@@ -383,11 +390,13 @@ impl Locked<'_> {
         .chain(scan.omitted.iter().map(|file| (&file.path, file.stat)));
         let (mut directories, mut unlinked_paths) =
             (DirectoryCache::new(&workdir.root), HashSet::new());
+        let mut marked_paths = Vec::new();
         for (path, stat) in files {
-            if workdir.remove_unneeded_link(&mut directories, path, &stat) {
+            if workdir.remove_unneeded_link(&mut directories, (path, &stat), &mut marked_paths) {
                 unlinked_paths.insert(path.clone());
             }
         }
+        links.remove_marked_links(&marked_paths);
         if !scan.has_unread_links {
             // Only an error or a lost state leaves a link without a record.
             let mut names: HashSet<_> = entries.flatten().map(|entry| entry.file_name()).collect();
@@ -419,13 +428,14 @@ impl Locked<'_> {
 }
 
 impl Workdir {
-    /// Removes the link of `path`, whose record has `stat`, if its file was read or has no other name.
+    /// Removes the link of `path`, whose record has `stat`, if its file was read. If that is unread and has no
+    /// other name, `path` gets a marker and is added to `marked_paths`.
     /// Returns whether that may have changed the ctime of the file at `path`.
     fn remove_unneeded_link(
         &self,
         directories: &mut DirectoryCache,
-        path: &str,
-        stat: &FileStat,
+        (path, stat): (&TreePath, &FileStat),
+        marked_paths: &mut Vec<TreePath>,
     ) -> bool {
         let links = &self.state.unread_links;
         let metadata = match links.read_metadata(path, stat.inode) {
@@ -439,8 +449,12 @@ impl Workdir {
         let has_other_name = metadata.link_count > 1;
         if has_unread_mark(&metadata, stat) {
             // A file that was moved keeps its link, since it may be read or return before its deletion is committed.
-            if !has_other_name && node.is_ok() && !is_in_place {
-                links.replace_with_marker(path, matches!(node, Ok(None)));
+            if !has_other_name
+                && node.is_ok()
+                && !is_in_place
+                && links.create_marker(path, matches!(node, Ok(None)))
+            {
+                marked_paths.push(path.clone());
             }
             return false;
         }

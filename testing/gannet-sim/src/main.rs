@@ -26,6 +26,9 @@ struct Arguments {
     /// Simulates users in working directories instead of sessions.
     #[arg(long, conflicts_with = "custody")]
     directories: bool,
+    /// Concentrates `--directories` on interrupted updates of file sets.
+    #[arg(long, requires = "directories")]
+    file_sets: bool,
     /// Simulates releases and a stolen admin device instead of sessions.
     #[arg(long, conflicts_with_all = ["custody", "directories"])]
     theft: bool,
@@ -39,12 +42,15 @@ fn main() -> ExitCode {
         keep_going,
         custody,
         directories,
+        file_sets,
         theft,
     } = Arguments::parse();
     let simulate = if custody {
         gannet_sim::run_custody_seed
     } else if theft {
         gannet_sim::run_theft_seed
+    } else if file_sets {
+        gannet_sim::run_file_set_seed
     } else if directories {
         gannet_sim::run_directory_seed
     } else {

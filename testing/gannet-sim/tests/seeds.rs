@@ -128,6 +128,13 @@ fn directory_seeds_lose_no_record_and_make_no_needless_conflict() {
     }
 }
 
+#[test]
+fn file_set_seeds_mix_no_versions() {
+    let counters = gannet_sim::run_seeds(0..30, gannet_sim::run_file_set_seed)
+        .unwrap_or_else(|(seed, violation)| panic!("seed {seed}: {violation}"));
+    assert!((counters.iter()).any(|(name, _)| name == "checkout: PowerLoss inside"));
+}
+
 /// The seed fails if a summary omits the responder's cursor.
 #[test]
 fn sync_of_equal_histories_moves_no_operation_after_a_relay_restore() {

@@ -90,7 +90,8 @@ pub fn exchange<D: PosixDirectory>(
     let result = rename_new(source, name, target, target_name);
     // The result tells whether the target was replaced, so a failure here must not change it.
     let _ = match result {
-        Ok(()) => rename_to_private(source, &displaced_name, source, name),
+        // `name` is still a link of the new file if its `unlink` has failed.
+        Ok(()) => (source.rename(&displaced_name, source, name, RenameMode::Replace)).map(drop),
         Err(_) => rename_new(source, &displaced_name, target, target_name),
     };
     result

@@ -77,7 +77,7 @@ impl Committer<'_> {
                 });
             }
         }
-        // One operation wrote all parts of a set. If its main part stays, the commit has written the others again.
+        // One operation wrote all parts of a set. If its main part stays, only a save of the set can lack a part.
         for (path, versions) in updates.clone() {
             if let Some(set) = FileSet::find(&path) {
                 let paths = set.list_paths();
@@ -91,7 +91,10 @@ impl Committer<'_> {
                     .any(|part| set.is_main(part) && is_deleted(part))
                 {
                     true => updates.extend(paths.into_iter().map(|part| (part, versions.clone()))),
-                    false => _ = updates.remove(&path),
+                    false if paths.iter().any(|part| self.written_parts.contains(part)) => {
+                        updates.remove(&path);
+                    }
+                    false => _ = updates.insert(path.clone(), Vec::new()),
                 }
             }
         }

@@ -32,12 +32,23 @@ impl Locked<'_> {
             .filter_map(|p| FileSet::find(p))
             .collect();
         let mut directories = DirectoryCache::new(&workdir.root);
+        let unreadable = (scan.skipped.iter())
+            .filter(|skipped| matches!(skipped.reason, SkipReason::Unreadable(_)));
+        let unreadable_paths = HashSet::<_>::from_iter(unreadable.map(|file| file.path.clone()));
         let mut deferred_paths = HashSet::new();
         for set in sets {
-            if !(set.list_main_paths().iter()).any(|p| read_stat(&mut directories, p).is_some()) {
+            let (paths, has_modes) = (set.list_paths(), workdir.has_modes());
+            if !(set.list_main_paths().iter()).any(|path| {
+                read_stat(&mut directories, path).is_some()
+                    || unreadable_paths.contains(path.as_str())
+            }) {
                 continue;
             }
-            let (paths, has_modes) = (set.list_paths(), workdir.has_modes());
+            // The scan has reported that part, so the commit fails.
+            if (paths.iter()).any(|path| unreadable_paths.contains(path.as_str())) {
+                deferred_paths.extend(paths);
+                continue;
+            }
             let records = (workdir.state).get_records(paths.iter().map(TreePath::as_str))?;
             let (mut parts, mut is_incomplete) = (Vec::new(), false);
             for (path, record) in paths.iter().zip(records) {
@@ -105,6 +116,20 @@ impl Locked<'_> {
                     .any(|path| untracked_paths.contains(path))
             {
                 continue;
+            }
+            // An edit of a conflict copy has made an ordinary file of each part, also of an unchanged one.
+            if (parts.iter()).any(|(path, record)| {
+                record.base.versions == [newest] && record.base.source_path == **path
+            }) {
+                for (path, record) in &mut parts {
+                    if record.base.source_path != **path
+                        && let Some(entry) =
+                            repository.find_version(&repository.get_tree()?, path, &newest)?
+                        && record.has_content_of(&entry)
+                    {
+                        record.base = entry.base;
+                    }
+                }
             }
             let (mut equal_indexes, mut older_versions) = (Vec::new(), None);
             for (index, (_, record)) in parts.iter().enumerate() {

@@ -144,6 +144,6 @@ impl Installer<'_> {
     }
 }
 
-fn is_main_part(path: &str) -> bool {
+pub(super) fn is_main_part(path: &str) -> bool {
     FileSet::find(path).is_some_and(|set| set.is_main(path))
 }

@@ -1,19 +1,20 @@
 //! The journal of a batch of steps, and how the next command finishes a batch that was interrupted.
 
-use std::io;
+use std::io::{self, Write};
 
+use gannet_content::read_blocks;
 use gannet_core::codec::{DecodeError, Reader, Writer};
-use gannet_model::{FileSet, TreePath};
+use gannet_model::{Base, Content, FileSet, TreePath};
 use gannet_model::{MAX_PATH_BYTES, keys::SecretBytes};
 use gannet_platform::vfs as fs;
 
 use super::{
     FileIdentity, Installer, SlotState, Step, StepOutcome, directory_moves::ReadyMove,
-    format_committed_name, invalidate_stat, is_caused_by_edit,
+    format_committed_name, groups::is_main_part, invalidate_stat, is_caused_by_edit,
 };
 use crate::{
-    Result,
-    access_times::is_unread_since_write,
+    ManageFiles, Result, WorkdirError,
+    access_times::{is_unread_since_write, set_unread_mtime},
     database::{Database, SideFileProblem},
     destination::{CleanFile, Destinations},
     error::CheckoutError,
@@ -33,6 +34,30 @@ pub struct JournalEntry {
     deletes_slot: bool,
     /// For a file that gets its name by a rename of its directory, its former path.
     source: Option<TreePath>,
+}
+
+/// What the user has done to a file set since its update was interrupted. The destinations decide that,
+/// since power loss can take any slot.
+enum SetState {
+    /// Nothing: each file is absent or has one of its two versions. The update can be completed from the history.
+    Incomplete {
+        /// The entries whose new file is absent. On FAT, power loss can leave a renamed file with neither name.
+        absent_indexes: Vec<usize>,
+    },
+    /// A replaced part is edited and the main part is present, so any part may be the user's, whatever its content.
+    Saved,
+    /// A part is edited. Either the main part is absent and the update continues, or that edit blocks a step and it is undone.
+    PartlySaved,
+    /// No file is present.
+    Deleted,
+}
+
+impl JournalEntry {
+    fn to_step(&self) -> Step {
+        let stat = FileStat::default().to_untrusted();
+        let old = self.old.map(|fingerprint| CleanFile { fingerprint, stat });
+        Step::new_rename(&self.path, self.slot, old, self.new.clone())
+    }
 }
 
 /// The kind of a journal entry that has [`JournalEntry::source`] and no old file.
@@ -87,9 +112,11 @@ impl Installer<'_> {
         slot_state: SlotState,
         destinations: &mut Destinations,
     ) -> Result<Vec<Option<StepOutcome>>> {
+        (entries.iter()).try_for_each(|entry| self.remove_edited_link(entry))?;
         let is_withdrawn =
             |entry: &JournalEntry| self.is_withdrawn(&entry.path, &entry.slot.to_string());
-        let (mut outcomes, withdrawn_index) = (Vec::new(), entries.iter().position(is_withdrawn));
+        let (mut outcomes, mut withdrawn_index) =
+            (Vec::new(), entries.iter().position(is_withdrawn));
         for (index, entry) in entries.iter().enumerate() {
             // Asked first, since SQLite's reads change the access time.
             let is_unread = entry.is_in_place
@@ -102,7 +129,31 @@ impl Installer<'_> {
                 Ok((record.flatten()).or_else(|| entry.new.clone().map(invalidate_stat)))
             }));
         }
-        let (mut steps, mut has_effect) = (Vec::new(), outcomes.iter().any(Option::is_some));
+        let mut steps = Vec::from_iter(entries.iter().map(JournalEntry::to_step));
+        let (mut has_effect, set_state) = (
+            outcomes.iter().any(Option::is_some),
+            self.classify_set(entries, &outcomes)?,
+        );
+        match &set_state {
+            SetState::Incomplete { absent_indexes } => {
+                for &index in absent_indexes {
+                    if withdrawn_index == Some(index) {
+                        continue;
+                    }
+                    (has_effect, outcomes[index]) =
+                        (has_effect || steps[index].old.is_some(), None);
+                    match self.restage_main_part(&entries[index]) {
+                        Ok(true) => withdrawn_index = Some(index),
+                        _ => steps[index].old = None,
+                    }
+                }
+            }
+            // The old records make that save or deletion concurrent with the update.
+            SetState::Saved | SetState::Deleted => {
+                has_effect = outcomes.iter().all(Option::is_some)
+            }
+            SetState::PartlySaved => {}
+        }
         for (entry, outcome) in entries.iter().zip(&mut outcomes) {
             let new = entry.new.as_ref().map(Record::get_fingerprint);
             if has_effect
@@ -110,30 +161,141 @@ impl Installer<'_> {
                 && !(self.identify_file(&self.staging, &entry.slot.to_string(), &entry.path)?)
                     .has_content(new)
             {
-                *outcome = Some(Err(CheckoutError::MissingContent));
-                // The user may have saved the new set, whose other parts must then stay. The old records make that save a conflict.
+                // The user may have saved this part of the new set, whose other parts must then stay.
                 let current = self.identify_destination(&entry.path)?;
                 has_effect = !current.is_present || current.has_content(entry.old);
+                if has_effect && self.restage_slot(entry).is_err() {
+                    *outcome = Some(Err(CheckoutError::MissingContent));
+                }
             }
-            let stat = FileStat::default().to_untrusted();
-            let old = entry.old.map(|fingerprint| CleanFile { fingerprint, stat });
-            steps.push(Step::new_rename(
-                &entry.path,
-                entry.slot,
-                old,
-                entry.new.clone(),
-            ));
         }
         if !has_effect {
             if let Some(entry) = withdrawn_index.map(|index| &entries[index]) {
                 let slot = entry.slot.to_string();
-                self.recover_exchange(&entry.path, &slot, &[entry.old], destinations)?;
+                let name = gannet_platform::format_displaced_name(&slot);
+                if !matches!(set_state, SetState::Deleted)
+                    || !(self.identify_file(&self.staging, &name, &entry.path)?)
+                        .has_content(entry.old)
+                {
+                    self.recover_exchange(&entry.path, &slot, &[entry.old], destinations)?;
+                }
             }
             return Ok(entries.iter().map(|_| None).collect());
         }
         let outcomes =
             self.run_group(&steps, (outcomes, withdrawn_index), destinations, i64::MIN)?;
         Ok(outcomes.into_iter().map(Some).collect())
+    }
+
+    /// Ends a rename by `link` and `unlink` that stopped between the two, if the user has since written the new
+    /// file through its destination. The slot would otherwise count as a displaced edit.
+    fn remove_edited_link(&self, entry: &JournalEntry) -> Result<()> {
+        let (slot, path) = (entry.slot.to_string(), &entry.path);
+        let displaced_name = gannet_platform::format_displaced_name(&slot);
+        if let (Some(_), Some(new), false) = (entry.old, &entry.new, entry.is_in_place)
+            && (self.identify_file(&self.staging, &displaced_name, path)?).has_content(entry.old)
+            && matches!(self.staging.get_node(&slot), Ok(Some(Node::File(stat))) if stat.inode == new.stat.inode)
+            && !(self.identify_file(&self.staging, &slot, path)?)
+                .has_content(Some(new.get_fingerprint()))
+        {
+            (self.staging.remove_file(&slot))
+                .map_err(|error| self.describe_check_failure(path, error))?;
+        }
+        Ok(())
+    }
+
+    /// Classifies the destinations of `entries`, whose interrupted exchanges are complete or reversed.
+    fn classify_set(
+        &self,
+        entries: &[JournalEntry],
+        outcomes: &[Option<StepOutcome>],
+    ) -> Result<SetState> {
+        let (mut absent_indexes, mut has_part, mut has_edit) = (Vec::new(), false, false);
+        let (mut is_main_absent, mut has_pending_edit) = (false, false);
+        if entries.len() == 1 {
+            return Ok(SetState::Incomplete { absent_indexes });
+        }
+        for (index, entry) in entries.iter().enumerate() {
+            let current = self.identify_destination(&entry.path)?;
+            let versions = [entry.old, entry.new.as_ref().map(Record::get_fingerprint)];
+            if current.is_present {
+                has_part = true;
+                let is_edited =
+                    !(versions.into_iter().flatten()).any(|known| current.has_content(Some(known)));
+                has_edit |= is_edited;
+                has_pending_edit |= is_edited && outcomes[index].is_none();
+            } else {
+                is_main_absent |= is_main_part(&entry.path);
+                absent_indexes.extend(entry.new.as_ref().map(|_| index));
+            }
+        }
+        Ok(match (has_part, has_edit) {
+            (false, _) => SetState::Deleted,
+            (true, false) => SetState::Incomplete { absent_indexes },
+            (true, true) if is_main_absent || has_pending_edit => SetState::PartlySaved,
+            (true, true) => SetState::Saved,
+        })
+    }
+
+    /// Fills the slot of `entry` from the history, or empties that of a removal.
+    fn restage_slot(&self, entry: &JournalEntry) -> Result<()> {
+        let slot = entry.slot.to_string();
+        match &entry.new {
+            Some(new) => self.restage_version(entry, &new.base, &slot),
+            None => (self.staging.remove_file(&slot))
+                .map_err(|error| self.describe_check_failure(&entry.path, error)),
+        }
+    }
+
+    /// If `entry` replaces a main part, which is lost, stages that as withdrawn, so that it returns if the update is blocked.
+    /// Returns whether it did.
+    fn restage_main_part(&self, entry: &JournalEntry) -> Result<bool> {
+        let name = gannet_platform::format_displaced_name(&entry.slot.to_string());
+        match self.workdir.state.get_record(&entry.path)? {
+            Some(old) if entry.old.is_some() && is_main_part(&entry.path) => {
+                self.restage_version(entry, &old.base, &name).map(|()| true)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Writes the version `base` of the file of `entry` to `staged_name`. It gets that name only once it is complete
+    /// and durable, since recovery takes any other content for a displaced edit.
+    fn restage_version(&self, entry: &JournalEntry, base: &Base, staged_name: &str) -> Result<()> {
+        let workdir = self.workdir;
+        let describe_error = || workdir.describe_io("stage an interrupted update of");
+        let files = workdir.repository.manage_files();
+        let version = (files.find_available_base_entry(&workdir.repository.get_tree()?, base)?)
+            .ok_or_else(|| WorkdirError::ContentPending {
+                path: entry.path.clone(),
+            })?;
+        let name = format!("{}.restaged", entry.slot);
+        let _ = self.staging.remove_file(&name);
+        let file =
+            (self.staging.create_file(&name, version.executable)).map_err(describe_error())?;
+        DirectoryCache::new(&workdir.root)
+            .inherit_attributes(&entry.path, &file, version.executable)
+            .and_then(|()| match entry.old {
+                None => workdir.restrict_permissions(&version, &file),
+                Some(_) => Ok(()),
+            })
+            .map_err(describe_error())?;
+        match files.read_content(&version)? {
+            Content::Inline(bytes) => (&file).write_all(&bytes).map_err(describe_error())?,
+            Content::Blocks(content) => {
+                let blocks = workdir.repository.get_blocks()?;
+                read_blocks(&blocks, &content, version.size, &mut &file)?
+            }
+        }
+        // As in a checkout, a time that the file system cannot represent is no reason to withhold the file.
+        let _ = set_unread_mtime(&file, version.mtime_ns);
+        file.sync_all().map_err(describe_error())?;
+        drop(file);
+        let _ = self.staging.remove_file(staged_name);
+        (self
+            .staging
+            .rename_to_private(&name, &self.staging, staged_name))
+        .map_err(describe_error())
     }
 
     /// Completes the committed update of a database that no program has read since, and returns its record.
@@ -265,7 +427,11 @@ impl Installer<'_> {
             }
         }
         match (versions.iter().flatten()).any(|version| displaced.has_content(Some(*version))) {
-            true => Ok(()),
+            true => {
+                // The name would keep a repeated step from withdrawing the file.
+                let _ = self.staging.remove_file(&name);
+                Ok(())
+            }
             false => self.save_under_new_name(path, &name, destinations),
         }
     }

@@ -7,7 +7,7 @@ use gannet_memfs::{CallKind, Fault};
 use parking_lot::Mutex;
 use rand::{RngExt, seq::IndexedRandom};
 
-use super::World;
+use super::{Workload, World};
 use crate::{Rng, Violation};
 
 /// The share of the commands that are disturbed.
@@ -58,9 +58,15 @@ impl World {
         name: &str,
         command: impl FnOnce(&Workdir) -> Result<T, WorkdirError>,
     ) -> Result<Outcome<T>, Violation> {
+        let probability = match (self.workload, name) {
+            (Workload::Mixed, _) => DISTURBANCE_PROBABILITY,
+            (Workload::FileSets, "checkout") => 0.7,
+            (Workload::FileSets, _) => 0.15,
+        };
         let disturbance = (self.disturbances.choose(&mut self.rng).copied())
-            .filter(|_| self.rng.random_bool(DISTURBANCE_PROBABILITY));
-        let effect = disturbance.map(|disturbance| self.prepare_disturbance(node, disturbance));
+            .filter(|_| self.rng.random_bool(probability));
+        let effect =
+            disturbance.map(|disturbance| self.prepare_disturbance(node, name, disturbance));
         let device = &mut self.devices[node];
         let result = device.run(command);
         device.machine.set_hook(None);
@@ -94,10 +100,11 @@ impl World {
         })
     }
 
-    /// Returns a cell that is set once `disturbance` has taken effect.
+    /// Returns a cell that is set once `disturbance` has taken effect on the command `name`.
     fn prepare_disturbance(
         &mut self,
         node: usize,
+        name: &str,
         disturbance: Disturbance,
     ) -> Arc<Mutex<Option<Result<(), Violation>>>> {
         let (machine, effect) = (&self.devices[node].machine, Arc::new(Mutex::new(None)));
@@ -105,12 +112,20 @@ impl World {
         // A stop before a read leaves what a stop before the next change does.
         let counts_reads =
             matches!(disturbance, Disturbance::Race | Disturbance::Error) && self.rng.random();
-        let max_count =
-            [12, 40, 100][self.rng.random_range(0..3)] * if counts_reads { 5 } else { 1 };
+        // In that workload, a checkout's calls count from its first rename.
+        let mut is_counting = self.workload == Workload::Mixed || name != "checkout";
+        let max_counts = if is_counting {
+            [12, 40, 100]
+        } else {
+            [4, 8, 20]
+        };
+        let max_count = max_counts[self.rng.random_range(0..3)] * if counts_reads { 5 } else { 1 };
         let mut remaining_count = self.rng.random_range(0..max_count);
         let (team, hook_effect, is_traced) = (self.team.clone(), effect.clone(), self.is_traced);
         machine.set_hook(Some(Box::new(move |call| {
-            if call.kind == CallKind::Read && !counts_reads
+            is_counting |= call.name.starts_with("rename");
+            if !is_counting
+                || call.kind == CallKind::Read && !counts_reads
                 || call.has_lease && disturbance == Disturbance::Race
             {
                 return None;

@@ -26,10 +26,20 @@ use crate::{Counters, Rng, Violation, determinism::run_reproducibly};
 
 const STEP_COUNT: usize = 100;
 const TURN_COUNT: usize = 6;
+const FILE_SET_NAMES: [&str; 2] = ["e.dbf", "s/f.dbf"];
 /// A merge can need a round for its ancestors, and a refused deletion one for its update.
 const MAX_CONVERGENCE_ROUNDS: usize = 8;
 
+/// Which files the users of a run edit, and which commands are disturbed.
+#[derive(Clone, Copy, PartialEq)]
+enum Workload {
+    Mixed,
+    /// Only shapefiles, with most disturbances in checkouts.
+    FileSets,
+}
+
 struct World {
+    workload: Workload,
     rng: Rng,
     /// A hook of a machine shares it.
     team: Arc<Mutex<Team>>,
@@ -46,8 +56,17 @@ struct World {
 /// Runs the directory simulation of `seed`, and returns how often it exercised each case.
 /// With `is_traced`, it prints every step to stderr.
 pub fn run_directory_seed(seed: u64, is_traced: bool) -> Result<Counters, Violation> {
+    run_workload(Workload::Mixed, seed, is_traced)
+}
+
+/// Like [`run_directory_seed`], but concentrated on interrupted updates of file sets.
+pub fn run_file_set_seed(seed: u64, is_traced: bool) -> Result<Counters, Violation> {
+    run_workload(Workload::FileSets, seed, is_traced)
+}
+
+fn run_workload(workload: Workload, seed: u64, is_traced: bool) -> Result<Counters, Violation> {
     run_reproducibly(seed, || {
-        let mut world = World::new(seed, is_traced)?;
+        let mut world = World::new(workload, seed, is_traced)?;
         world.take_turns()?;
         world.disturbances = Disturbance::choose_kinds(&mut world.rng);
         for _ in 0..STEP_COUNT {
@@ -62,7 +81,7 @@ pub fn run_directory_seed(seed: u64, is_traced: bool) -> Result<Counters, Violat
 }
 
 impl World {
-    fn new(seed: u64, is_traced: bool) -> Result<Self, Violation> {
+    fn new(workload: Workload, seed: u64, is_traced: bool) -> Result<Self, Violation> {
         let mut rng = Rng::seed_from_u64(seed);
         // Only Linux proves that an update is unread, so it has the most rules.
         let profiles = Vec::from_iter((0..rng.random_range(2..4)).map(
@@ -73,8 +92,12 @@ impl World {
         ));
         let devices = Device::create_team(&profiles)?;
         let directories = devices.iter().map(Device::get_directory).collect();
-        let team = Team::new(directories, Rng::from_rng(&mut rng), is_traced);
+        let mut team = Team::new(directories, Rng::from_rng(&mut rng), is_traced);
+        if workload == Workload::FileSets {
+            team.names = FILE_SET_NAMES[..rng.random_range(1..=2)].to_vec();
+        }
         let mut world = Self {
+            workload,
             team: Arc::new(Mutex::new(team)),
             devices,
             disturbances: Vec::new(),
@@ -128,6 +151,14 @@ impl World {
         // Without a pause, a save has the timestamp of the command before it.
         let pause = Duration::from_millis([0, 0, 30, 3000][self.rng.random_range(0..4)]);
         (self.devices.iter()).for_each(|device| device.machine.advance_clock(pause));
+        if self.workload == Workload::FileSets && self.rng.random_bool(0.4) {
+            // Most checkouts would otherwise have nothing to install, or meet an uncommitted edit.
+            self.commit(node)?;
+            (self.team.lock().start_session(source)).take_random_action(false)?;
+            self.commit(source)?;
+            self.pull(node, source, 1.0)?;
+            return self.check_out(node).map(drop);
+        }
         match self.rng.random_range(0..20) {
             0..9 => self
                 .team

@@ -97,6 +97,7 @@ impl Run {
             "checkout" => device.run(|workdir| workdir.checkout(None)).map(drop)?,
             "pull" => self.pull(node, find_device(argument)?)?,
             "wait" => (device.machine).advance_clock(Duration::from_secs(argument.parse()?)),
+            "seed" => self.rng.set_stream(argument.parse()?),
             "write-back" => device.machine.write_back(),
             "lose-power" => {
                 device.machine.expose_user_changes();

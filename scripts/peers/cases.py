@@ -117,6 +117,12 @@ class Trial:
         system.disconnect_client()
         return start_unix_time
 
+    def read_client_files(self) -> None:
+        """Reads every file as a user's program does, which makes later updates cost Gannet more."""
+        for index, repository in enumerate(self.repositories):
+            for path in repository.files:
+                (self.system.get_client_directory(index) / path).read_bytes()
+
     def check_client(self) -> None:
         for index, repository in enumerate(self.repositories):
             repository.check_directory(self.system.export_client_files(index))
@@ -142,6 +148,7 @@ class Trial:
             for start in range(0, len(changes), 100):
                 self.system.publish_changes(index, changes[start : start + 100])
         self.clone_untimed()
+        self.read_client_files()
         self.finish_setup()
         self.measure_transfer("first_contact")
 
@@ -167,6 +174,8 @@ def measure_reconnects(trial: Trial) -> None:
         trial.measure_transfer("changed")
         trial.check_both_sides()
         trial.measure_transfer("unchanged")
+        trial.read_client_files()
+        trial.measure_transfer("after_reads")
     trial.check_both_sides()
 
 

@@ -155,13 +155,19 @@ class Repository:
                 f"{directory} lacks or has in excess {differing_paths[:5]}"
             )
         for path, expected in self.files.items():
-            actual = (directory / path).read_bytes()
+            actual = read_without_access_time(directory / path)
             if actual != expected and not (
                 path.endswith(".sqlite") and list_rows(actual) == list_rows(expected)
             ):
                 raise ValueError(
                     f"{directory / path} differs from the expected content"
                 )
+
+
+def read_without_access_time(path: Path) -> bytes:
+    """Gannet tracks which updates a program has read, and a check must not change that."""
+    with open(os.open(path, os.O_RDONLY | os.O_NOATIME), "rb") as file:
+        return file.read()
 
 
 def open_database(content: bytes) -> sqlite3.Connection:

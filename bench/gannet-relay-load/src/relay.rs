@@ -10,7 +10,7 @@ use std::{
     time::Instant,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use gannet_transport::url::RemoteUrl;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -23,6 +23,7 @@ pub struct RelayCommand {
     pub address: std::net::SocketAddr,
     pub cores: Vec<usize>,
     pub arguments: Vec<String>,
+    pub variables: Vec<(&'static str, String)>,
 }
 
 /// A running relay. Dropping it kills the process.
@@ -60,6 +61,7 @@ impl RelayCommand {
             .args(["--listen", &self.address.to_string()])
             .args(["--metrics", &format!("127.0.0.1:{metrics_port}")])
             .args(&self.arguments)
+            .envs(self.variables.clone())
             .stdout(Stdio::piped())
             .stderr(File::create(&log_path)?)
             .spawn()?;
@@ -72,6 +74,16 @@ impl RelayCommand {
             process,
             metrics_port,
         })
+    }
+
+    /// Runs `gannet relay flush` for the running relay.
+    pub fn flush_relay(&self) -> Result<()> {
+        let mut command = Command::new(&self.program);
+        command.args(["relay", "flush", "--data"]);
+        let output = command.arg(&self.data_directory).output()?;
+        let message = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "relay flush failed: {message}");
+        Ok(())
     }
 }
 

@@ -8,7 +8,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use gannet_bucket::TestBucket;
 use gannet_link::{Emulator, EmulatorConfig};
 use rustix::{
     process::Signal,
@@ -34,6 +35,11 @@ const CONNECT_RATE: f64 = 2000.0;
 const CORES_PER_EMULATOR_THREAD: usize = 4;
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(200);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PENDING_METRICS: [&str; 3] = [
+    "mirror_pending_repositories",
+    "block_queue_bytes",
+    "rebuilding",
+];
 
 struct Run<'a> {
     scenario: &'a Scenario,
@@ -73,6 +79,7 @@ pub fn run_scenario(scenario: &Scenario, arguments: &RunArguments) -> Result<u64
         address: SocketAddr::new(host, port),
         cores: cores.to_vec(),
         arguments: scenario.relay_arguments.clone(),
+        variables: Vec::new(),
     };
     let mut command = create_command("relay", RELAY_PORT, &relay_cores);
     let mut mirror_command = create_command("mirror", MIRROR_PORT, &load_cores);
@@ -84,6 +91,15 @@ pub fn run_scenario(scenario: &Scenario, arguments: &RunArguments) -> Result<u64
     let mut set = CpuSet::new();
     load_cores.iter().for_each(|core| set.set(*core));
     sched_setaffinity(None, &set)?;
+    let start_bucket = |delay_ms| -> Result<_> {
+        let bucket =
+            TestBucket::start(directory.path()).context("bucket_delay_ms needs SeaweedFS")?;
+        bucket.proxy.set_delay(Duration::from_millis(delay_ms));
+        command.variables = bucket.list_variables();
+        (command.arguments).extend(["--object-store".into(), gannet_bucket::format_url("relay")]);
+        Ok(bucket)
+    };
+    let _bucket = scenario.bucket_delay_ms.map(start_bucket).transpose()?;
     let links = Links::new(&emulator, scenario.network.as_ref());
     let follow = |follower: &mut RelayCommand, followed: &Relay, port| -> Result<()> {
         let url = (Links::new(&emulator, scenario.network.as_ref()).list_site_urls(
@@ -164,15 +180,14 @@ impl Run<'_> {
         self.wait_until_settled(Instant::now()).map(drop)
     }
 
-    /// Waits until the mirror has compared everything and all subscribers are synced. Returns when each was so.
+    /// Waits until a rebuild has ended, the mirror has compared everything and all subscribers are synced. Returns when each was so.
     fn wait_until_settled(&mut self, start_time: Instant) -> Result<String> {
         let (mut mirror_s, mut subscribers_s, mut progress_s) = (None, None, 4.0);
         loop {
             let elapsed_s = start_time.elapsed().as_secs_f64();
             let mut pending_count = 0.0;
             for relay in self.mirror.iter().chain([&self.relay]) {
-                pending_count +=
-                    relay.sum_metrics(&["mirror_pending_repositories", "block_queue_bytes"])?;
+                pending_count += relay.sum_metrics(&PENDING_METRICS)?;
             }
             let stored_bytes = |relay: &Relay| relay.sum_metrics(&["block_bytes"]);
             if let Some(mirror) = &self.mirror {
@@ -250,6 +265,9 @@ impl Run<'_> {
             commit_rate: phase.commit_rate / self.subscribers.len().max(1) as f64,
         };
         (workers.iter_mut()).try_for_each(|worker| worker.send_line(&request))?;
+        if phase.flushes {
+            self.command.flush_relay()?;
+        }
         let (mut suffix, mut delivery_times_us) = (String::new(), Vec::new());
         let outcome = storm.run_devices(phase, relay, &self.command.cores, &self.links)?;
         self.arrived_count += outcome.device_count;
@@ -283,6 +301,16 @@ impl Run<'_> {
             after.drop_count - before.drop_count,
             self.relay.sum_metrics(&["refusals_total"])?.abs(),
         );
+        if self.scenario.bucket_delay_ms.is_some() {
+            let [requests, read_bytes, written_bytes] = ["requests", "read_bytes", "written_bytes"]
+                .map(|name| self.relay.sum_metrics(&[&format!("bucket_{name}_total")]));
+            println!(
+                "  bucket since the start: requests={} read_mb={:.0} written_mb={:.0}",
+                requests?,
+                read_bytes? / 1e6,
+                written_bytes? / 1e6
+            );
+        }
         if !delivery_times_us.is_empty() {
             println!("  deliveries: {}", format_times(delivery_times_us));
         }

@@ -10,6 +10,7 @@ pub struct Scenario {
     scale: Option<f64>,
     #[serde(default)]
     pub relay_arguments: Vec<String>,
+    pub bucket_delay_ms: Option<u64>,
     pub mirror: Option<MirrorMode>,
     pub network: Option<Network>,
     pub fleet: Fleet,
@@ -59,6 +60,7 @@ pub struct Fleet {
 pub struct Phase {
     pub name: String,
     pub duration_s: f64,
+    pub flushes: bool,
     pub restart: Option<Restart>,
     pub evicts_page_cache: bool,
     pub read_iops: u64,

@@ -57,6 +57,7 @@ struct Reading {
     connection_count: f64,
     refusal_count: f64,
     step_count: f64,
+    history_bytes: f64,
     /// The seconds in which the relay limited the use of its link.
     limited_s: u64,
     resident_kib: u64,
@@ -130,6 +131,7 @@ impl Storm {
                 connection_count: relay.sum_metrics(&["connections"])?,
                 refusal_count: relay.sum_metrics(&["refusals_total"])?,
                 step_count: relay.sum_metrics(&["step_queue_length"])?,
+                history_bytes: relay.sum_metrics(&["history_bytes"])?,
                 limited_s,
                 resident_kib: relay.read_status("VmRSS")?,
                 generator_cores: CoreTimes::read_own()?,
@@ -307,13 +309,14 @@ fn print_interval(start: &Reading, end: &Reading, samples: &[Sample]) {
         && late_fraction <= MAX_LATE_PACKET_FRACTION
         && (samples.is_empty() || lateness_ms <= MAX_START_LATENESS_MS);
     println!(
-        "  until {:.0} s: arrivals_s={:.0} connections={} queued_steps={} relay_cores={:.2} rss_mb={} traffic_mb_s={:.1} relay_ms={:.0?} floors={:.1?} small_floors={:.1?} push_ms={:.0?} completions_s={:.0} refusals={} limited_s={} socket_drops={} generator_busy={busy_fraction:.2} steal={steal_fraction:.3} late_packets={late_fraction:.3} start_lateness_ms={lateness_ms:.0} valid={is_valid}",
+        "  until {:.0} s: arrivals_s={:.0} connections={} queued_steps={} relay_cores={:.2} rss_mb={} history_mb={:.0} traffic_mb_s={:.1} relay_ms={:.0?} floors={:.1?} small_floors={:.1?} push_ms={:.0?} completions_s={:.0} refusals={} limited_s={} socket_drops={} generator_busy={busy_fraction:.2} steal={steal_fraction:.3} late_packets={late_fraction:.3} start_lateness_ms={lateness_ms:.0} valid={is_valid}",
         end.time_s,
         samples.len() as f64 / duration_s,
         end.connection_count,
         end.step_count,
         (end.relay.cpu_s - start.relay.cpu_s) / duration_s,
         end.resident_kib / 1024,
+        end.history_bytes / 1e6,
         (end.relay.traffic_bytes - start.relay.traffic_bytes) / 1e6 / duration_s,
         compute_percentiles(&samples, get_relay_ms),
         compute_percentiles(&samples, get_floor_ratio),

@@ -168,6 +168,13 @@ impl DiskLimit {
         fs::write(limit.directory.join("cgroup.procs"), process_id)?;
         Ok(limit)
     }
+
+    /// Returns the read requests that the relay has sent to its disks under this limit.
+    pub fn count_reads(&self) -> Result<u64> {
+        let text = fs::read_to_string(self.directory.join("blkio.throttle.io_serviced"))?;
+        let counts = text.lines().filter_map(|line| line.split_once(" Read "));
+        counts.map(|(_, count)| Ok(count.parse::<u64>()?)).sum()
+    }
 }
 
 impl Drop for DiskLimit {

@@ -250,7 +250,7 @@ impl Run<'_> {
         let restart = |restart| self.restart_relay(restart, phase.evicts_page_cache);
         let restart_time = phase.restart.map(restart).transpose()?;
         let (relay, directory) = (&self.relay, &self.command.data_directory);
-        let _limit = (phase.read_iops > 0 || phase.write_bytes_s > 0)
+        let limit = (phase.read_iops > 0 || phase.write_bytes_s > 0)
             .then(|| DiskLimit::apply(relay, directory, phase.read_iops, phase.write_bytes_s))
             .transpose()?;
         let start_hook = |hook| {
@@ -287,6 +287,9 @@ impl Run<'_> {
             (after.time - before.time).as_secs_f64(),
             after.cpu_s - before.cpu_s,
         );
+        if let Some(limit) = limit {
+            suffix += &format!(" disk_reads={}", limit.count_reads()?);
+        }
         let traffic_bytes = after.traffic_bytes - before.traffic_bytes;
         let sync_count: usize = reports.iter().map(|report| report.times_us.len()).sum();
         let sync_count = sync_count + outcome.device_count;

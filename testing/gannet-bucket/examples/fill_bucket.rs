@@ -18,7 +18,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 const PACKS_PER_TERABYTE: f64 = 15_625.0;
 const PACKS_PER_REPOSITORY: usize = 313;
 const BUSY_SHARD_COUNT: u8 = 16;
-const UPLOAD_THREAD_COUNT: usize = 16;
+const UPLOAD_THREAD_COUNT: usize = 256;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments = Vec::from_iter(env::args().skip(1));

@@ -349,13 +349,18 @@ impl PackCounts {
     }
 
     fn store(self, connection: &Connection, repository: i64) -> Result<(), StoreError> {
+        let mut update_pack = connection.prepare_cached(
+            "UPDATE sealed_packs SET row_count = row_count + ?2 + ?4, byte_count = byte_count + ?3,
+             lost_count = lost_count + ?4 WHERE number = ?1",
+        )?;
+        // Rows are inserted in key order, so in a large repository almost each is of another pack.
+        let mut volume_counts = BTreeMap::<i64, [i64; 2]>::new();
         for ((pack, volume), [block_count, byte_count, lost_count]) in self.0 {
-            connection
-                .prepare_cached(
-                    "UPDATE sealed_packs SET row_count = row_count + ?2 + ?4, byte_count = byte_count + ?3,
-                     lost_count = lost_count + ?4 WHERE number = ?1",
-                )?
-                .execute([pack, block_count, byte_count, lost_count])?;
+            update_pack.execute([pack, block_count, byte_count, lost_count])?;
+            let totals = volume_counts.entry(volume).or_default();
+            *totals = [totals[0] + block_count, totals[1] + byte_count];
+        }
+        for (volume, [block_count, byte_count]) in volume_counts {
             connection
                 .prepare_cached(
                     "INSERT INTO sealed_usage VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET byte_count = byte_count + ?3",

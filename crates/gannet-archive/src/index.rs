@@ -189,6 +189,15 @@ pub(crate) fn map_in_parallel<T: Sync, U: Send>(
     items: &[T],
     map: impl Fn(&T) -> Result<U, PackError> + Sync,
 ) -> Result<Vec<U>, PackError> {
+    map_on_threads(items, PARALLEL_REQUEST_COUNT, map)
+}
+
+/// As [`map_in_parallel`], on at most `thread_count` threads.
+pub(crate) fn map_on_threads<T: Sync, U: Send, E: Send>(
+    items: &[T],
+    thread_count: usize,
+    map: impl Fn(&T) -> Result<U, E> + Sync,
+) -> Result<Vec<U>, E> {
     let (remaining, results) = (Mutex::new(0..items.len()), Mutex::new(BTreeMap::new()));
     let take_index = || remaining.lock().next();
     let run_worker = || {
@@ -201,7 +210,7 @@ pub(crate) fn map_in_parallel<T: Sync, U: Send>(
         }
     };
     std::thread::scope(|scope| {
-        for _ in 1..items.len().min(PARALLEL_REQUEST_COUNT) {
+        for _ in 1..items.len().min(thread_count) {
             scope.spawn(run_worker);
         }
         run_worker();

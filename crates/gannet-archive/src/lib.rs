@@ -40,6 +40,8 @@ pub struct Archive {
     catalog: Arc<Catalog>,
     /// The length at which a pack ends, and that of all recent packs.
     pack_bytes: u64,
+    /// The shards that a round writes at once.
+    shard_thread_count: usize,
     index: RwLock<Index>,
     /// Held while the trailers of a shard are read. The last is for the recent packs.
     load_locks: [Mutex<()>; 257],
@@ -64,9 +66,18 @@ impl Archive {
         Self {
             catalog,
             pack_bytes,
+            shard_thread_count: 1,
             index: RwLock::default(),
             load_locks: [const { Mutex::new(()) }; 257],
             pending: Mutex::default(),
+        }
+    }
+
+    /// Has a round write `thread_count` shards at once instead of one. Each thread holds a pack in memory.
+    pub fn with_shard_threads(self, thread_count: usize) -> Self {
+        Self {
+            shard_thread_count: thread_count,
+            ..self
         }
     }
 }

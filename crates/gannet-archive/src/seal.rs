@@ -8,11 +8,12 @@ use gannet_core::{
     Cursor, Encoded, History, RepositoryId, StorageError, list_entry_page, scan_entries,
 };
 use gannet_pack::{PackBuilder, PackError, PackInfo, PackKind};
+use parking_lot::Mutex;
 
 use crate::{
     Archive, ArchiveError,
     chunk::{CHUNK_BYTES, Chunk, ChunkSpan, RECORD_OVERHEAD_BYTES, list_chunks, write_record},
-    index::Group,
+    index::{Group, map_on_threads},
 };
 
 /// A new pack absorbs the previous one unless that is over this many times as long. A group then has a
@@ -31,9 +32,9 @@ pub(crate) struct PendingCommit {
 /// One round of sealing.
 struct Round<'a> {
     archive: &'a Archive,
-    history: &'a dyn History,
+    history: &'a (dyn History + Sync),
     pending: &'a mut PendingCommit,
-    should_continue: &'a dyn Fn() -> bool,
+    should_continue: &'a (dyn Fn() -> bool + Sync),
 }
 
 /// By repository, the position after which segments are to be written, and the last such position.
@@ -47,10 +48,10 @@ impl Archive {
     /// `should_continue` is called between chunks, and may sleep.
     pub fn seal(
         &self,
-        history: &dyn History,
+        history: &(dyn History + Sync),
         tips: &[(RepositoryId, Cursor)],
         can_merge: bool,
-        should_continue: &dyn Fn() -> bool,
+        should_continue: &(dyn Fn() -> bool + Sync),
     ) -> Result<(), ArchiveError> {
         let mut round = Round {
             archive: self,
@@ -89,22 +90,50 @@ impl Round<'_> {
         if new_bytes <= room {
             self.write_group(Group::Recent, tips, new_bytes, Vec::new())?;
         } else {
-            let mut tips = tips.to_vec();
-            tips.sort_by_key(|(repository, _)| *repository);
-            for tips in tips.chunk_by(|left, right| left.0.0[0] == right.0.0[0]) {
-                let spans = self.find_spans(tips, &recent_packs);
-                let new_bytes = self.estimate_bytes(&spans, self.archive.pack_bytes)?;
-                let group = Group::Shard(tips[0].0.0[0]);
-                self.write_group(group, tips, new_bytes, recent_packs.clone())?;
-                let added = self.pending.added.iter();
-                if added.map(|(_, pack)| pack.length).sum::<u64>() >= self.archive.pack_bytes {
-                    self.commit()?;
-                }
-            }
+            self.write_shards(tips, &recent_packs)?;
             self.pending.dropped.extend(recent_packs);
         }
         (self.pending.dropped).append(&mut self.archive.index.write().lost_packs);
         self.commit()
+    }
+
+    /// Writes what is unsealed or in `recent_packs` into the shards, and commits after the length of one pack per thread.
+    fn write_shards(
+        &mut self,
+        tips: &[(RepositoryId, Cursor)],
+        recent_packs: &[PackInfo],
+    ) -> Result<(), ArchiveError> {
+        let mut tips = tips.to_vec();
+        tips.sort_by_key(|(repository, _)| *repository);
+        let shards = Vec::from_iter(tips.chunk_by(|left, right| left.0.0[0] == right.0.0[0]));
+        let (archive, history, should_continue) =
+            (self.archive, self.history, self.should_continue);
+        let shared_round = Mutex::new(self);
+        let write_shard = |tips: &&[(RepositoryId, Cursor)]| {
+            let mut round = Round {
+                archive,
+                history,
+                pending: &mut PendingCommit::default(),
+                should_continue,
+            };
+            let spans = round.find_spans(tips, recent_packs);
+            let new_bytes = round.estimate_bytes(&spans, archive.pack_bytes)?;
+            let group = Group::Shard(tips[0].0.0[0]);
+            let result = round.write_group(group, tips, new_bytes, recent_packs.to_vec());
+            let mut shared_round = shared_round.lock();
+            let pending = &mut *shared_round.pending;
+            pending.added.append(&mut round.pending.added);
+            pending.chunks.append(&mut round.pending.chunks);
+            pending.dropped.append(&mut round.pending.dropped);
+            let added_bytes: u64 = pending.added.iter().map(|(_, pack)| pack.length).sum();
+            match result {
+                Ok(()) if added_bytes >= archive.pack_bytes * archive.shard_thread_count as u64 => {
+                    shared_round.commit()
+                }
+                result => result,
+            }
+        };
+        map_on_threads(&shards, archive.shard_thread_count, write_shard).map(drop)
     }
 
     /// Writes recent packs without a merge, and then reports the first repository that cannot be read.

@@ -101,7 +101,7 @@ impl SharedHistory {
 
 fn open_archive(storage: &Arc<MemoryStorage>, directory: &Path) -> Archive {
     let catalog = Catalog::new(storage.clone(), [1; 32], &directory.join("state"));
-    Archive::with_pack_bytes(Arc::new(catalog.unwrap()), 200_000)
+    Archive::with_pack_bytes(Arc::new(catalog.unwrap()), 200_000).with_shard_threads(4)
 }
 
 /// Rebuilds a history from a copy of `storage`, which fences nobody.

@@ -1,7 +1,6 @@
 //! Seals the histories in the background: into the bucket, with the access rules, and into local packs.
 
 use std::{
-    cell::Cell,
     io,
     sync::Arc,
     thread::{self, JoinHandle},
@@ -254,22 +253,20 @@ impl Archiver {
     fn seal_locally(&self, min_bytes: u64) -> Result<(), RelayError> {
         let (mut sealed_length, store) = (self.local_length.lock(), &self.history.store);
         let (length, directory) = (store.get_change_counter()?, &self.history.directory);
-        let has_room = |byte_count| {
-            let space = directory
-                .parent()
-                .and_then(|path| DiskSpace::measure(path).ok());
-            space.is_some_and(|space| {
-                space.free_bytes > space.get_reserve_bytes() + LOCAL_HEADROOM_BYTES + byte_count
+        let measure_usable_bytes = || {
+            let space = (directory.parent()).and_then(|path| DiskSpace::measure(path).ok());
+            space.map_or(0, |space| {
+                (space.free_bytes).saturating_sub(space.get_reserve_bytes() + LOCAL_HEADROOM_BYTES)
             })
         };
-        if directory.exists() && !has_room(0) {
+        let has_room = || measure_usable_bytes() > 0;
+        if directory.exists() && !has_room() {
             tracing::info!("deleting the local packs of operations, since the disk is nearly full");
             self.history.discard_packs();
             *sealed_length = 0;
         }
-        // Otherwise packs that were deleted for their space would be written again at once.
-        let has_room_to_start = directory.exists() || has_room(2 * compute_copied_bytes(length));
-        if length < *sealed_length + min_bytes || !has_room_to_start {
+        let copied_bytes = compute_copied_bytes(length, measure_usable_bytes());
+        if length < *sealed_length + min_bytes || copied_bytes == 0 {
             return Ok(());
         }
         self.use_local_packs(|archive| {
@@ -277,8 +274,8 @@ impl Archiver {
                 archive.verify(store, &repository)?;
             }
             let tips = self.list_tips()?;
-            archive.set_starts(self.history.find_starts(&tips, length)?);
-            self.seal(archive, &tips, true, &|| has_room(0))
+            archive.set_starts(self.history.find_starts(&tips, length - copied_bytes)?);
+            self.seal(archive, &tips, true, &has_room)
         })?;
         *sealed_length = length;
         Ok(())
@@ -313,17 +310,19 @@ impl Archiver {
         archive: &Archive,
         tips: &[(RepositoryId, Cursor)],
         can_merge: bool,
-        has_room: &dyn Fn() -> bool,
+        has_room: &(dyn Fn() -> bool + Sync),
     ) -> Result<(), RelayError> {
-        let step_start = Cell::new(Instant::now());
+        let step_start = Mutex::new(Instant::now());
         let should_continue = || {
+            // While one thread of the round sleeps, the others wait for `step_start`.
+            let mut step_start = step_start.lock();
             let mut state = self.state.lock();
-            if step_start.get().elapsed() >= STEP_TIME {
+            if step_start.elapsed() >= STEP_TIME {
                 // A longer step has waited for an upload.
-                let delay = step_start.get().elapsed().min(4 * STEP_TIME) * SLEEP_FACTOR;
+                let delay = step_start.elapsed().min(4 * STEP_TIME) * SLEEP_FACTOR;
                 let is_idle = |state: &mut State| !state.is_stopped && state.waiter_count == 0;
                 self.changed.wait_while_for(&mut state, is_idle, delay);
-                step_start.set(Instant::now());
+                *step_start = Instant::now();
             }
             !state.is_stopped && has_room()
         };

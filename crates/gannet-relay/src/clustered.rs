@@ -17,15 +17,12 @@ use gannet_store::{Store, StoreError};
 use parking_lot::{Mutex, RwLock};
 
 const DIRECTORY_NAME: &str = "history-packs";
-/// The copy has the last part of the log, which is what devices catch up with. Its packs take at most twice as much.
-const COPIED_LOG_DIVISOR: u64 = 10;
-const MIN_COPIED_BYTES: u64 = 64 << 20;
+/// The copy has as much of the log as the disk's free space divided by this. Its packs take at most twice as much.
+const FREE_SPACE_DIVISOR: u64 = 8;
 
-/// Returns how much the copy has of a log of `log_length` bytes.
-pub fn compute_copied_bytes(log_length: u64) -> u64 {
-    (log_length / COPIED_LOG_DIVISOR)
-        .max(MIN_COPIED_BYTES)
-        .min(log_length)
+/// Returns how many of the last bytes of a log of `log_length` the copy has, on a disk with `free_bytes`.
+pub fn compute_copied_bytes(log_length: u64, free_bytes: u64) -> u64 {
+    log_length.min(free_bytes / FREE_SPACE_DIVISOR)
 }
 
 /// A store, with a copy of its latest segments that is clustered by repository. The copy can be deleted at any time.
@@ -68,20 +65,17 @@ impl ClusteredStore {
         reader.get_archive().load_all().map(|()| reader)
     }
 
-    /// Returns, for each repository of `tips`, the position after which the copy has its segments.
+    /// Returns, for each repository of `tips`, the position after which its segments are beyond `log_offset`.
     pub fn find_starts(
         &self,
         tips: &[(RepositoryId, Cursor)],
-        log_length: u64,
+        log_offset: u64,
     ) -> Result<HashMap<RepositoryId, u64>, StoreError> {
-        let (offset, mut starts) = (
-            log_length - compute_copied_bytes(log_length),
-            self.starts.lock(),
-        );
+        let mut starts = self.starts.lock();
         for (repository, tip) in tips {
             let start = starts.entry(*repository).or_default();
             *start =
-                (self.store).find_position_before(repository, offset, *start..=tip.position)?;
+                (self.store).find_position_before(repository, log_offset, *start..=tip.position)?;
         }
         Ok(starts.clone())
     }

@@ -30,6 +30,8 @@ const LOCATION_FILE_NAME: &str = "bucket.txt";
 const START_ATTEMPT_COUNT: usize = 5;
 /// The longest time for which a start waits for a bucket that it does not need.
 const KNOWN_BUCKET_TIMEOUT: Duration = Duration::from_secs(5);
+/// The shards of history that are uploaded at once. Each upload is three dependent requests, and at most 64 MiB.
+const UPLOADED_SHARD_COUNT: usize = 8;
 
 /// The bucket of a running relay.
 pub struct Bucket {
@@ -81,7 +83,7 @@ impl Bucket {
                 .map_err(|cause| describe_directory(directory, cause))?;
         }
         Ok(Some(Arc::new(Self {
-            archive: Archive::new(catalog.clone()),
+            archive: Archive::new(catalog.clone()).with_shard_threads(UPLOADED_SHARD_COUNT),
             storage,
             catalog,
             stored_settings: Mutex::default(),

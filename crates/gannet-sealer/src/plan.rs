@@ -15,6 +15,8 @@ use crate::{
 
 /// The packs that are built and uploaded at once, unless there are more volumes.
 const MIN_THREAD_COUNT: usize = 4;
+/// Short packs wait for the bucket's latency, so up to this many are uploaded at once, in the same memory.
+const MAX_UPLOAD_THREAD_COUNT: usize = 32;
 /// A round moves at most the bytes of this many full packs per thread,
 const PACKS_PER_THREAD: u64 = 8;
 /// and at most this many blocks, and writes at most this many packs.
@@ -101,6 +103,10 @@ impl Shared {
                     None => plan.spools.retain(|(id, _)| id != repository),
                 }
             }
+        }
+        if self.options.catalog.is_some() {
+            let memory_bytes = self.options.pack_bytes * thread_count as u64;
+            plan.thread_count = thread_count.max(count_upload_threads(&plan.tasks, memory_bytes));
         }
         Ok(plan)
     }
@@ -238,6 +244,19 @@ impl Shared {
     }
 }
 
+/// Returns how many of the longest `tasks` fit in `memory_bytes`, up to [`MAX_UPLOAD_THREAD_COUNT`].
+fn count_upload_threads(tasks: &[Task], memory_bytes: u64) -> usize {
+    let mut lengths = Vec::from_iter(tasks.iter().map(|task| task.byte_count));
+    lengths.sort_unstable();
+    let mut total_bytes = 0;
+    let longest = lengths.iter().rev().take(MAX_UPLOAD_THREAD_COUNT);
+    let fitting = longest.take_while(|length| {
+        total_bytes += **length;
+        total_bytes <= memory_bytes
+    });
+    fitting.count()
+}
+
 /// Returns those of `spooled` that are due at the Unix time `now_s`, largest first. `free_bytes` is the
 /// spool's free space, if sealing adds to it.
 pub fn select_due_repositories(
@@ -265,4 +284,23 @@ pub fn select_due_repositories(
         is_due
     });
     Vec::from_iter(spooled.iter().map(|spool| spool.id))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn upload_thread_count_is_bounded_by_the_memory_of_the_longest_packs() {
+        let count_threads = |lengths: &[u64]| {
+            let tasks = lengths.iter().map(|&byte_count| Task {
+                byte_count,
+                ..Task::default()
+            });
+            count_upload_threads(&Vec::from_iter(tasks), 256)
+        };
+        assert_eq!(count_threads(&[64; 10]), 4);
+        assert_eq!(count_threads(&[1, 1, 30, 100, 1, 20, 100, 20]), 4);
+        assert_eq!(count_threads(&[1; 100]), MAX_UPLOAD_THREAD_COUNT);
+    }
 }

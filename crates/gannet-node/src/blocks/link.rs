@@ -404,13 +404,18 @@ async fn receive_messages(
         shared.wait_for_writer(id, queued_bytes).await;
         let result = shared.update(|state| {
             state.record_input(id);
-            let mut batch_bytes = 0;
+            let (mut batch_bytes, mut detached) = (0, None);
             for bytes in std::iter::once(first)
                 .chain(std::iter::from_fn(|| receiver.try_recv()))
                 .take(MAX_BATCH_COUNT)
             {
                 batch_bytes += bytes.len();
-                state.engine.handle_message(id, Message::decode(bytes)?)?;
+                let message = Message::decode(bytes)?;
+                if let Some(block) = state.engine.detach_block(id, &message) {
+                    detached = Some((message, block));
+                    break;
+                }
+                state.engine.handle_message(id, message)?;
                 if batch_bytes >= MAX_BATCH_BYTES {
                     break;
                 }
@@ -418,7 +423,15 @@ async fn receive_messages(
             if let Some(link) = state.links.get_mut(&id) {
                 link.service.amount += batch_bytes as u64;
             }
-            Ok::<_, LinkError>(())
+            Ok::<_, LinkError>(detached)
+        });
+        let result = result.and_then(|detached| {
+            let Some((message, block)) = detached else {
+                return Ok(());
+            };
+            // Hashing under the lock would limit all links together to one core.
+            let hashed = Some(block.compute_hash());
+            shared.update(|state| state.engine.handle_hashed_message(id, message, hashed))
         });
         if let Err(error) = result {
             return error.into();

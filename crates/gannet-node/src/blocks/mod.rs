@@ -8,7 +8,7 @@ mod upload_turns;
 use std::{
     collections::HashMap,
     hash::{BuildHasher, RandomState},
-    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak},
+    sync::{Arc, OnceLock, Weak},
     time::{Duration, SystemTime},
 };
 
@@ -19,6 +19,7 @@ use gannet_core::{
 use gannet_sync::blocks::{Engine, Job, JobContext, LinkId, UplinkEvent};
 pub use gannet_sync::blocks::{LinkError, LinkKind, LinkReport, OfferResult, PartyKind, Progress};
 pub use link::{LinkHandle, TransferError};
+use parking_lot::{Mutex, MutexGuard};
 use tokio::{
     runtime::Handle,
     sync::{Notify, broadcast, mpsc},
@@ -315,7 +316,7 @@ impl Shared {
 
     fn lock(&self) -> MutexGuard<'_, State> {
         // After a panic on one connection the others continue. Storage checks every root itself.
-        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+        self.state.lock()
     }
 }
 

@@ -11,8 +11,8 @@ use gannet_core::{
 };
 
 use super::{
-    Job, LinkError, LinkId, LinkKind, LinkReport, OfferResult, Outcome, PartyKind, Progress,
-    SelectNewRoots, SentRoot, StreamBudget, UplinkEvent,
+    DetachedBlock, HashedBlock, Job, LinkError, LinkId, LinkKind, LinkReport, OfferResult, Outcome,
+    PartyKind, Progress, SelectNewRoots, SentRoot, StreamBudget, UplinkEvent,
     job::{Completion, Inspections},
     limits::RETRY_INTERVAL,
     link::{Link, Shared},
@@ -323,13 +323,29 @@ impl Engine {
 
     /// Handles one message of a peer. After an error, the caller detaches the link.
     pub fn handle_message(&mut self, id: LinkId, message: Message) -> Result<(), LinkError> {
+        self.handle_hashed_message(id, message, None)
+    }
+
+    /// If `message` ends a long block, returns that block to be hashed without the engine. The link's next input must
+    /// then be [`Self::handle_hashed_message`]. If the request or the link ends first, the unsaved pieces are lost.
+    pub fn detach_block(&mut self, id: LinkId, message: &Message) -> Option<DetachedBlock> {
+        self.shared.scheduler.detach_block(id, message)
+    }
+
+    /// As [`Self::handle_message`], with the block that was [detached](Self::detach_block) for `message`.
+    pub fn handle_hashed_message(
+        &mut self,
+        id: LinkId,
+        message: Message,
+        hashed: Option<HashedBlock>,
+    ) -> Result<(), LinkError> {
         let mut result = Ok(());
         self.update_link(id, |link, shared| {
             link.active_at = shared.scheduler.now;
             link.settle_balances(&shared.scheduler);
             link.received_balance
                 .count_message(&message, link.active_at);
-            result = link.handle_message(message, shared);
+            result = link.handle_message(message, hashed, shared);
         });
         result
     }

@@ -25,7 +25,10 @@ pub use job::{Job, JobContext, Outcome};
 pub use link::SelectNewRoots;
 pub use message::OfferResult;
 pub use plan::{SentRoot, StreamBudget};
-pub use scheduler::budget::RequestBudget;
+pub use scheduler::{
+    assembly::{DetachedBlock, HashedBlock},
+    budget::RequestBudget,
+};
 
 type BlockKey = (RepositoryId, BlockId);
 

@@ -49,6 +49,21 @@ fn small_file_arrives_from_a_relay_in_one_round_trip() {
 }
 
 #[test]
+fn block_whose_link_closes_while_it_is_hashed_comes_from_another_source() {
+    let mut world = World::new(16);
+    let [fetcher, first, second] = world.add_devices();
+    let file = world.add_file(8, BLOCK_BYTES, &[first, second]);
+    world.add_want(fetcher, &file);
+    world.closes_during_hashing = true;
+    for holder in [first, second] {
+        world.connect(fetcher, holder, FAST);
+    }
+    world.wait_for_file(fetcher, &file);
+    assert!(!world.closes_during_hashing);
+    assert_eq!(world.get_progress(fetcher).corrupt_block_count, 0);
+}
+
+#[test]
 fn sources_of_different_speeds_are_all_filled() {
     let mut world = World::new(1);
     let [fetcher, first, second, third] = world.add_devices();

@@ -548,7 +548,7 @@ const MUTATIONS: &[Mutation] = &[
     },
     Mutation {
         name: "blame the last source of a mixed block",
-        path: "gannet-sync/src/blocks/scheduler/requests.rs",
+        path: "gannet-sync/src/blocks/scheduler/assembly.rs",
         original: "partial.source.take_if(|source| *source != peer);",
         replacement: "",
         checker: (

@@ -9,7 +9,7 @@ use gannet_core::{
 
 use super::{Link, Phase, Shared};
 use crate::blocks::{
-    BlockKey, LinkError, LinkKind, OfferResult, PartyKind,
+    BlockKey, HashedBlock, LinkError, LinkKind, OfferResult, PartyKind,
     job::{self, LinkCompletion, OfferResults, OfferTerms},
     limits::{
         MAX_CHAIN_LOOKUPS, MAX_COMPLETIONS, MAX_INTERESTS, MAX_OUTSTANDING_OFFERS,
@@ -24,6 +24,7 @@ impl Link {
     pub fn handle_message(
         &mut self,
         message: Message,
+        hashed: Option<HashedBlock>,
         shared: &mut Shared,
     ) -> Result<(), LinkError> {
         match message {
@@ -192,7 +193,7 @@ impl Link {
                         revision: Some(revision),
                         roots: held,
                     };
-                    self.handle_message(receipt, shared)?;
+                    self.handle_message(receipt, None, shared)?;
                 }
             }
             Message::Request {
@@ -217,7 +218,9 @@ impl Link {
                     .for_each(|number| self.server.cancel_request(number));
             }
             Message::Data { block_bytes, piece } => {
-                shared.scheduler.handle_data(self.id, block_bytes, piece)?
+                shared
+                    .scheduler
+                    .handle_data(self.id, block_bytes, piece, hashed)?
             }
             Message::Absent => shared.scheduler.handle_absent(self.id)?,
             Message::Announce(prefix) | Message::Barrier(prefix) => {

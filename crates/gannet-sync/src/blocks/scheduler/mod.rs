@@ -3,6 +3,7 @@
 //! Each missing block is assigned to at most one source at a time. Nothing here is persistent:
 //! after a restart, the state is rebuilt from the stored wants, manifests and partial blocks.
 
+pub(super) mod assembly;
 mod ban;
 pub(super) mod budget;
 mod chains;

@@ -7,11 +7,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use gannet_core::{
-    BlockId, RepositoryId, TransferClass, block::VerifiedBlock, transfer::PartialBlock,
-};
+use gannet_core::{BlockId, RepositoryId, TransferClass, transfer::PartialBlock};
 
-use super::{BlockKey, Flight, HolderState, RootIndex, Scheduler, meter::estimate_duration};
+use super::{
+    BlockKey, Flight, HolderState, RootIndex, Scheduler,
+    assembly::{HashedBlock, record_source},
+    meter::estimate_duration,
+};
 use crate::blocks::{
     LinkError, LinkId, PartyKind,
     limits::{MAX_MESSAGE_ENTRIES, MAX_OUTSTANDING_REQUESTS},
@@ -108,11 +110,13 @@ impl Scheduler {
         })
     }
 
+    /// `hashed` is the block that `piece` ends, if that was [detached](Self::detach_block).
     pub fn handle_data(
         &mut self,
         link: LinkId,
         block_bytes: usize,
         piece: Bytes,
+        hashed: Option<HashedBlock>,
     ) -> Result<(), LinkError> {
         let unexpected = LinkError::UnexpectedMessage { message: "Data" };
         self.note_answer(link, piece.len() as u64);
@@ -148,22 +152,19 @@ impl Scheduler {
         {
             root.has_started |= root.class != Some(TransferClass::Superseded);
         }
-        let block = self.get_block(&key);
-        if is_last && block.partial.is_none() {
-            self.verify_block(link, key, piece, true);
+        if is_last {
+            let hashed =
+                hashed.unwrap_or_else(|| self.take_pieces(link, &key, piece).compute_hash());
+            self.verify_block(link, key, hashed);
             return Ok(());
         }
-        let partial = block.partial.get_or_insert(PartialBlock {
+        let partial = self.get_block(&key).partial.get_or_insert(PartialBlock {
             prefix: Vec::new(),
             source: Some(peer),
         });
-        partial.source.take_if(|source| *source != peer);
+        record_source(partial, peer);
         partial.prefix.reserve_exact(remaining_bytes);
         partial.prefix.extend_from_slice(&piece);
-        if is_last {
-            let PartialBlock { prefix, source } = std::mem::take(partial);
-            self.verify_block(link, key, prefix.into(), source.is_some());
-        }
         Ok(())
     }
 
@@ -302,9 +303,9 @@ impl Scheduler {
         Some(flight)
     }
 
-    fn verify_block(&mut self, link: LinkId, key: BlockKey, bytes: Bytes, has_one_source: bool) {
-        let length = bytes.len() as u64;
-        if let Ok(block) = VerifiedBlock::verify(&key.1, bytes) {
+    fn verify_block(&mut self, link: LinkId, key: BlockKey, hashed: HashedBlock) {
+        let length = hashed.length;
+        if let Some(block) = hashed.block.filter(|block| block.get_id() == key.1) {
             let missing = &self.blocks[&key];
             let expected_bytes = (!missing.has_exact_length()).then_some(missing.estimated_bytes);
             let source = self.get_source(link);
@@ -323,7 +324,7 @@ impl Scheduler {
         self.discard_partial(&key);
         self.get_block(&key).forbids_mixing = true;
         self.requeue_block(&key);
-        if has_one_source {
+        if hashed.has_one_source {
             self.failed_holders.insert((link, key.0));
             self.strike_source(link);
         }

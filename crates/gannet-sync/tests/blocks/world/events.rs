@@ -252,9 +252,17 @@ impl World {
                 }
                 _ => {}
             }
-            let mut result = Ok(());
+            let (mut detached, mut result) = (None, Ok(()));
+            let end = &self.connections[index].ends[1 - side];
+            if let Some(link) = end.link {
+                detached = self.nodes[end.node].engine.detach_block(link, &message);
+            }
+            if detached.is_some() && std::mem::take(&mut self.closes_during_hashing) {
+                self.close(index);
+            }
+            let hashed = detached.map(|block| block.compute_hash());
             self.update_end(index, 1 - side, |engine, link| {
-                result = engine.handle_message(link, message)
+                result = engine.handle_hashed_message(link, message, hashed)
             });
             if let Err(error) = result {
                 self.close_after_lie(index, side, error);

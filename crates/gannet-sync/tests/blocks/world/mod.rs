@@ -121,6 +121,8 @@ pub struct World {
     pub max_job_delay: Duration,
     /// Whether a device that dials a relay has an idle neighbor, and so sends `ShortOffer`.
     pub has_sites: bool,
+    /// Whether the next connection that detaches a block closes before that is hashed.
+    pub closes_during_hashing: bool,
     now: Duration,
     events: BTreeMap<(Duration, u64), Event>,
     event_count: u64,
@@ -138,6 +140,7 @@ impl World {
             branches: BTreeMap::new(),
             max_job_delay: Duration::from_millis(1),
             has_sites: false,
+            closes_during_hashing: false,
             now: START_TIME,
             events: BTreeMap::new(),
             event_count: 0,

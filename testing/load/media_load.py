@@ -1,9 +1,11 @@
-"""Users take turns to edit received media, mostly in place, beside kills, evictions, purges and a wiped or stopped relay.
+"""Users take turns to edit received media, mostly in place, beside kills, evictions, purges, retention, restored homes and a wiped or stopped relay.
 
 Usage: GANNET=FILE media_load.py SEED [ROUND_COUNT]. With GANNET_0_4_0 set, the third device of each odd seed runs that release.
+Media is stored once only if TMPDIR is on Btrfs or XFS.
 
 After each turn, every directory and a clone from the relay must equal the model, `verify` must pass, `status` must be `safe`,
-and no home may have a sample of a purged file. It exits with 1 at the first difference.
+and no home may have a sample of a purged file. At the end, each tag must export its files, or fail if it may have lost one.
+It exits with 1 at the first difference.
 """
 
 import pathlib
@@ -46,6 +48,11 @@ def record_version(path, content):
     versions.setdefault(path, []).append(content)
 
 
+def has_shared_content(path):
+    samples = {sample for content in versions[path] for sample in list_samples(content)}
+    return any(samples & list_samples(content) for other, contents in versions.items() if other != path for content in contents)
+
+
 def create_path():
     return f"{rng.choice(['a', 'b'])}/{rng.getrandbits(32):08x}.{rng.choice(['jpg', 'wav', 'mp4'])}"
 
@@ -64,8 +71,8 @@ def edit_file(device):
     target = device.directory / path
     if kind != "add" and not (target.exists() and (device.directory / other_path).exists()):
         return
-    # Content of an earlier version would rightly count as a stale save.
-    if kind in ("overwrite", "swap") and any(list_samples(a) & list_samples(b) for a in versions[path] for b in versions[other_path]):
+    # Content of an earlier version, also under another name, would count as a stale save.
+    if kind in ("overwrite", "swap") and (has_shared_content(path) or has_shared_content(other_path)):
         return
     steps.append(f"{device.name}: {kind} {path} {other_path}")
     if kind == "add":
@@ -137,6 +144,13 @@ def converge_devices():
         device.run_command("sync", "--timeout", "60", expected=(0, 3))
 
 
+def approve_releases():
+    converge_devices()
+    for device in devices:
+        device.run_command("release", "approve", "--all")
+    converge_devices()
+
+
 def purge_file():
     path = rng.choice(sorted(model))
     steps.append(f"purge {path}")
@@ -145,14 +159,47 @@ def purge_file():
     samples = {sample for content in versions.pop(path) for sample in list_samples(content)}
     kept = [content for contents in versions.values() for content in contents]
     samples = {sample for sample in samples if not any(sample in content for content in kept)}
-    converge_devices()
-    for device in devices:
-        device.run_command("release", "approve", "--all")
-    converge_devices()
+    approve_releases()
     for device in devices:
         for file in filter(pathlib.Path.is_file, device.home.rglob("*")):
             content = file.read_bytes()
             check_condition(not any(sample in content for sample in samples), f"{file} has purged content of {path}")
+
+
+def restore_home(device):
+    """Restores the previous backup of the home of `device`, or makes the first one."""
+    backup = root / f"{device.name}-backup"
+    if backup.exists():
+        steps.append(f"{device.name}: restore the home")
+        shutil.rmtree(device.home)
+        shutil.move(backup, device.home)
+        approve_releases()
+    else:
+        subprocess.run(["cp", "-a", device.home, backup], check=True)
+
+
+def apply_retention():
+    steps.append("retention")
+    devices[0].run_command("retention", "set", "--versions", "0")
+    approve_releases()
+
+
+def check_tags():
+    """Returns the number of exports that succeeded."""
+    export_count = 0
+    for name, files in tags.items():
+        for device in (devices[1], observer):
+            output_directory = root / f"export-{name}-{device.name}"
+            result = device.run_command("export", output_directory, "--at", name, expected=None)
+            # A relay that is wiped gets back only the earlier versions that some device has kept.
+            may_fail = "fault: wipe" in steps or not files.keys() <= versions.keys()
+            check_condition(result.returncode == 0 or may_fail, f"{device.name}: {name}: {result.text}")
+            if result.returncode == 0:
+                exported = {str(path.relative_to(output_directory)): path.read_bytes() for path in output_directory.glob("*/*")}
+                check_condition(exported == files, f"{device.name} exports other files for {name}")
+                export_count += 1
+                shutil.rmtree(output_directory)
+    return export_count
 
 
 def check_devices():
@@ -170,7 +217,7 @@ def check_devices():
     check_condition(result.returncode == 0, f"verify: {result.text}")
 
 
-root, steps, model, versions = create_root(), [], {}, {}
+root, steps, model, versions, tags = create_root(), [], {}, {}, {}
 relay = Relay(root)
 third_program = os.environ.get("GANNET_0_4_0", BINARY) if SEED % 2 else BINARY
 devices, observer = [ProgramDevice("alice"), ProgramDevice("bob"), ProgramDevice("carol", third_program)], ProgramDevice("observer")
@@ -181,13 +228,13 @@ for member in [*devices[1:], observer]:
 devices[0].run_command("sync")
 for member in devices[1:]:
     member.run_command("clone", url, member.directory)
-link_count = 0
+plain_file_count = 0
 for _ in range(ROUND_COUNT):
     user, *others = rng.sample(devices, 3)
-    link_count += sum((user.directory / path).stat().st_nlink > 1 for path in model)
+    plain_file_count += len(list(user.home.glob("blocks/media/*/*")))
     for _ in range(rng.randrange(1, 6)):
         (run_random_command if model and rng.random() < 0.35 else edit_file)(user)
-    fault = rng.choice(["none", "none", "wipe", "stop", "kill"])
+    fault = rng.choice(["none", "none", "wipe" if SEED % 3 else "none", "stop", "kill"])
     steps.append(f"fault: {fault}")
     if fault == "kill":
         user.run_command("sync", expected=(0, 3))
@@ -205,8 +252,19 @@ for _ in range(ROUND_COUNT):
         relay.start_process()
     user.run_command("sync", expected=(0, 3))
     converge_devices()
+    if rng.random() < 0.25:
+        name = f"tag-{len(tags)}"
+        rng.choice(devices[:2]).run_command("tag", name)
+        tags[name] = dict(model)
+        converge_devices()
+    if rng.random() < 0.15:
+        apply_retention()
+    if rng.random() < 0.3:
+        restore_home(rng.choice(devices[1:]))
     check_devices()
     if len(model) > 2 and rng.random() < 0.2:
         purge_file()
         check_devices()
-print(f"seed {SEED}: passed {len(steps)} steps; the users had {link_count} linked files")
+print(
+    f"seed {SEED}: passed {len(steps)} steps; the users had {plain_file_count} plain files; {check_tags()} of {2 * len(tags)} exports succeeded"
+)

@@ -461,17 +461,18 @@ impl<'a> Worker<'a> {
     fn stage_size(&mut self, version: Version) -> Result<Version> {
         let version = reserve_version(self.device.recorder, version);
         let bytes = generate_content(&version);
+        let path = self.device.directory.with_extension("staged");
         // A reused inode could show its earlier content after power loss.
-        ignore_missing(fs::remove_file(
-            self.device.directory.with_extension("staged"),
-        ))?;
-        let _guard = FORK_LOCK.write();
-        let mut file = File::create(self.device.directory.with_extension("staged"))?;
+        ignore_missing(fs::remove_file(&path))?;
+        let guard = FORK_LOCK.write();
+        let mut file = File::create(&path)?;
         file.write_all(&bytes)?;
         if self.rng.random() {
             let year_count = self.rng.random_range(1..120);
             file.set_modified(UNIX_EPOCH + Duration::from_secs(year_count * SECONDS_PER_YEAR))?;
         }
+        drop((file, guard));
+        self.device.storage.pin_file(&path)?;
         Ok(version)
     }
 

@@ -39,6 +39,11 @@ impl Storage {
         Ok((self.disk.iter()).try_for_each(|disk| disk.attach(command))?)
     }
 
+    /// Keeps the simulated disk from changing the `ctime` of the new file at `path` later.
+    pub fn pin_file(&self, path: &Path) -> Result<()> {
+        Ok(self.disk.iter().try_for_each(|disk| disk.pin_file(path))?)
+    }
+
     /// Makes everything durable, such as a backup that was restored.
     pub fn sync_all(&self) -> Result<()> {
         Ok(self.disk.iter().try_for_each(Disk::sync_all)?)

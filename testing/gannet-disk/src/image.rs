@@ -168,6 +168,11 @@ impl Image {
         Ok(())
     }
 
+    pub fn pin_file(&self, path: &Path) -> io::Result<()> {
+        path.metadata()
+            .map(|metadata| self.pin(path, &get_key(&metadata)))
+    }
+
     /// Keeps a file's inode, and so its key, from being reused after it is deleted.
     fn pin(&self, path: &Path, key: &str) {
         // It fails for a directory, and for a file that is already pinned or was just deleted.

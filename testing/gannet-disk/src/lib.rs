@@ -99,6 +99,13 @@ impl Disk {
         ])
     }
 
+    /// Creates the simulator's hard link of the file at `path`, which makes nothing durable. The next flush of its
+    /// directory would otherwise do that, and so change its `ctime` while another process may be reading it.
+    pub fn pin_file(&self, path: &Path) -> io::Result<()> {
+        let _lock = self.lock()?;
+        self.image.pin_file(path)
+    }
+
     /// Attaches the process that `command` starts.
     pub fn attach(&self, command: &mut Command) -> io::Result<()> {
         command.envs(self.list_variables()?);

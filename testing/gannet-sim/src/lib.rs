@@ -22,7 +22,7 @@ mod world;
 
 pub use custody::{run_custody_seed, run_theft_seed};
 pub use determinism::run_reproducibly;
-pub use directories::{run_directory_seed, run_file_set_seed};
+pub use directories::{run_directory_seed, run_file_set_seed, run_late_content_seed};
 pub use oracle::Violation;
 pub use world::Counters;
 use world::World;

@@ -29,6 +29,9 @@ struct Arguments {
     /// Concentrates `--directories` on interrupted updates of file sets.
     #[arg(long, requires = "directories")]
     file_sets: bool,
+    /// Concentrates `--directories` on checkouts of intermediate versions.
+    #[arg(long, requires = "directories", conflicts_with = "file_sets")]
+    late_content: bool,
     /// Simulates releases and a stolen admin device instead of sessions.
     #[arg(long, conflicts_with_all = ["custody", "directories"])]
     theft: bool,
@@ -43,12 +46,15 @@ fn main() -> ExitCode {
         custody,
         directories,
         file_sets,
+        late_content,
         theft,
     } = Arguments::parse();
     let simulate = if custody {
         gannet_sim::run_custody_seed
     } else if theft {
         gannet_sim::run_theft_seed
+    } else if late_content {
+        gannet_sim::run_late_content_seed
     } else if file_sets {
         gannet_sim::run_file_set_seed
     } else if directories {

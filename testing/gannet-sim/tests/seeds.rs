@@ -129,6 +129,13 @@ fn directory_seeds_lose_no_record_and_make_no_needless_conflict() {
 }
 
 #[test]
+fn late_content_seeds_lose_no_record_behind_an_intermediate_version() {
+    let counters = gannet_sim::run_seeds(0..20, gannet_sim::run_late_content_seed)
+        .unwrap_or_else(|(seed, violation)| panic!("seed {seed}: {violation}"));
+    assert!((counters.iter()).any(|(name, _)| name == "checkout: intermediate version"));
+}
+
+#[test]
 fn file_set_seeds_mix_no_versions() {
     let counters = gannet_sim::run_seeds(0..30, gannet_sim::run_file_set_seed)
         .unwrap_or_else(|(seed, violation)| panic!("seed {seed}: {violation}"));

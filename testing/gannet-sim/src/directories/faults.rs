@@ -59,7 +59,7 @@ impl World {
         command: impl FnOnce(&Workdir) -> Result<T, WorkdirError>,
     ) -> Result<Outcome<T>, Violation> {
         let probability = match (self.workload, name) {
-            (Workload::Mixed, _) => DISTURBANCE_PROBABILITY,
+            (Workload::Mixed | Workload::LateContent, _) => DISTURBANCE_PROBABILITY,
             (Workload::FileSets, "checkout") => 0.7,
             (Workload::FileSets, _) => 0.15,
         };
@@ -112,8 +112,8 @@ impl World {
         // A stop before a read leaves what a stop before the next change does.
         let counts_reads =
             matches!(disturbance, Disturbance::Race | Disturbance::Error) && self.rng.random();
-        // In that workload, a checkout's calls count from its first rename.
-        let mut is_counting = self.workload == Workload::Mixed || name != "checkout";
+        // With file sets, a checkout's calls count from its first rename.
+        let mut is_counting = self.workload != Workload::FileSets || name != "checkout";
         let max_counts = if is_counting {
             [12, 40, 100]
         } else {

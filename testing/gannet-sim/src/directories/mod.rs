@@ -36,6 +36,8 @@ enum Workload {
     Mixed,
     /// Only shapefiles, with most disturbances in checkouts.
     FileSets,
+    /// Many updates arrive in pairs, of which only the first has its content.
+    LateContent,
 }
 
 struct World {
@@ -62,6 +64,11 @@ pub fn run_directory_seed(seed: u64, is_traced: bool) -> Result<Counters, Violat
 /// Like [`run_directory_seed`], but concentrated on interrupted updates of file sets.
 pub fn run_file_set_seed(seed: u64, is_traced: bool) -> Result<Counters, Violation> {
     run_workload(Workload::FileSets, seed, is_traced)
+}
+
+/// Like [`run_directory_seed`], but concentrated on checkouts of intermediate versions.
+pub fn run_late_content_seed(seed: u64, is_traced: bool) -> Result<Counters, Violation> {
+    run_workload(Workload::LateContent, seed, is_traced)
 }
 
 fn run_workload(workload: Workload, seed: u64, is_traced: bool) -> Result<Counters, Violation> {
@@ -159,6 +166,9 @@ impl World {
             self.pull(node, source, 1.0)?;
             return self.check_out(node).map(drop);
         }
+        if self.workload == Workload::LateContent && self.rng.random_bool(0.2) {
+            return self.deliver_two_updates(node, source);
+        }
         match self.rng.random_range(0..20) {
             0..9 => self
                 .team
@@ -174,6 +184,31 @@ impl World {
                 self.check_out(node).map(drop)
             }
         }
+    }
+
+    /// `source` edits a file twice. `node` checks out with both operations and only the first content.
+    fn deliver_two_updates(&mut self, node: usize, source: usize) -> Result<(), Violation> {
+        (self.team.lock().start_session(source)).close_applications();
+        self.commit(node)?;
+        self.pull(source, node, 1.0)?;
+        self.check_out(source)?;
+        let path = self.team.lock().start_session(source).choose_path();
+        let mut versions = Vec::new();
+        for content_probability in [1.0, 0.0] {
+            (self.team.lock().start_session(source)).close_applications();
+            (self.team.lock().start_session(source)).edit_file(&path);
+            versions.push(self.devices[source].get_directory().inspect_file(&path));
+            self.commit(source)?;
+            self.pull(node, source, content_probability)?;
+        }
+        let directory = self.devices[node].get_directory();
+        let previous = directory.inspect_file(&path);
+        self.check_out(node)?;
+        let current = directory.inspect_file(&path);
+        if current == versions[0] && current != versions[1] && current != previous {
+            self.count_case("checkout: intermediate version");
+        }
+        Ok(())
     }
 
     fn commit(&mut self, node: usize) -> Result<(), Violation> {

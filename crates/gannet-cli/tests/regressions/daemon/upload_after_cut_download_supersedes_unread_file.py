@@ -1,7 +1,9 @@
 # Bug: gateway15-1
+# Variants: --small
 """A tablet's only download of a colleague's file is cut after 1,000 of 40,000,000 bytes. It then uploads a file of its own under that name.
 
 The tablet never had the colleague's file, so both must stay. --control makes no download.
+With --small, the colleague's file has 300,000 bytes, which the gateway sends at once.
 """
 
 import base64
@@ -13,7 +15,7 @@ from file_driver import *
 root = create_root()
 relay = Relay(root)
 office, laptop = create_team(root, relay, ["office", "laptop"])
-office_content, tablet_content = os.urandom(40_000_000), os.urandom(100_000)
+office_content, tablet_content = os.urandom(300_000 if "--small" in sys.argv else 40_000_000), os.urandom(100_000)
 office.write_file("VID_0001.mp4", office_content)
 sync_devices(office, laptop)
 pairing = laptop.get_json("gateway", "add", "tablet")

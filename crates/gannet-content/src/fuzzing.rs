@@ -47,8 +47,8 @@ pub fn fuzz_content(input: &[u8]) {
 
 /// Reads `input` as a deflate stream, a token form and a text form, and checks that tokens restore their file.
 pub fn fuzz_tokens(input: &[u8]) {
-    if let Some(tokens) = tokenize_file(input, &[0], MAX_SIZE as usize) {
-        assert!(restore_file(&tokens, input.len()).as_deref() == Some(input));
+    if let Some(file) = tokenize_file(input, &[0], MAX_SIZE as usize, None) {
+        assert!(restore_file(&file.form, input.len()).as_deref() == Some(input));
     }
     let _ = restore_file(input, 1 << 16);
     let _ = encode_text(input, 1 << 16);

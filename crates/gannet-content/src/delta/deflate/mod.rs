@@ -34,7 +34,7 @@ use gannet_model::BlockContent;
 
 use self::{
     text::{decode_text, encode_text},
-    tokens::{restore_file, tokenize_file},
+    tokens::{TokenizedFile, restore_file, tokenize_file},
 };
 use super::{Layout, codec::DeltaBody};
 
@@ -142,7 +142,7 @@ impl TokenChain {
             return Err(BlockDefect::exceed_limit("content size", MAX_FILE_BYTES).in_block(link.id));
         }
         let limit = compute_token_limit(*size as usize);
-        let form = self.read_form(&self.read_base(source, limit)?, limit)?;
+        let form = self.read_form(&self.read_base(source, limit)?, limit, None)?;
         let bytes =
             (form.into_tokens(limit)).and_then(|tokens| restore_file(&tokens, *size as usize));
         Ok(Some(
@@ -158,22 +158,23 @@ impl TokenChain {
         bytes: &[u8],
     ) -> Result<Option<Node>, ContentError> {
         let (starts, limit) = (list_stream_starts(bytes), compute_token_limit(bytes.len()));
-        let Some(tokens) = (!starts.is_empty())
-            .then(|| tokenize_file(bytes, &starts, limit))
+        let Some(file) = (!starts.is_empty())
+            .then(|| tokenize_file(bytes, &starts, limit, None))
             .flatten()
         else {
             return Ok(None);
         };
+        let tokens = &file.form;
         let base = self.read_base(source, limit)?;
         let layout = Layout::load(source, &self.base, self.base_size)?;
         let base_node = layout.get_node(layout.deltas.len());
         let text = LazyCell::new(|| {
-            encode_text(&tokens, compute_text_limit(limit))
-                .filter(|text| decode_text(text, limit).as_ref() == Some(&tokens))
+            encode_text(tokens, compute_text_limit(limit))
+                .filter(|text| decode_text(text, limit).as_ref() == Some(tokens))
         });
         let seal_patch = |old: &Form, base: Node, base_starts: &[usize]| {
             let (new, encoding) = match old.kind {
-                DeltaForm::Tokens => (&tokens, TOKEN_DELTA_ENCODING),
+                DeltaForm::Tokens => (tokens, TOKEN_DELTA_ENCODING),
                 DeltaForm::Text => (text.as_ref()?, TEXT_DELTA_ENCODING),
             };
             let patch = create_patch(&old.bytes, new).filter(|_| base.level < u8::MAX)?;
@@ -186,7 +187,7 @@ impl TokenChain {
             let links = body.list_links();
             let is_valid = body.instructions.len() <= MAX_PATCH_BYTES
                 && apply_patch(&old.bytes, &patch, new.len())? == *new
-                && restore_file(&tokens, bytes.len())? == bytes;
+                && restore_file(tokens, bytes.len())? == bytes;
             let (level, sealed) = is_valid
                 .then(|| seal_delta(storer.secret, base.level, &links, &body.encode(), encoding))?;
             let reference =
@@ -224,12 +225,12 @@ impl TokenChain {
                 level: newest.level,
                 block_count: base_node.block_count + self.deltas.len() as u64,
             };
-            delta = seal_smallest(self.read_form(&base, limit)?, node, &[]);
+            delta = seal_smallest(self.read_form(&base, limit, Some(&file))?, node, &[]);
         }
         let delta = delta.or_else(|| {
             let base_starts = list_stream_starts(&base);
             let delta = seal_smallest(
-                Form::from_file(&base, &base_starts, limit)?,
+                Form::from_file(&base, &base_starts, limit, Some(&file))?,
                 base_node,
                 &base_starts,
             )?;
@@ -259,12 +260,17 @@ impl TokenChain {
     }
 
     /// Returns the form that the newest delta gives, of which there is at least one. `base` is the ordinary version.
-    fn read_form(&self, base: &[u8], limit: usize) -> Result<Form, ContentError> {
+    fn read_form(
+        &self,
+        base: &[u8],
+        limit: usize,
+        similar: Option<&TokenizedFile>,
+    ) -> Result<Form, ContentError> {
         let oldest = self.deltas.last().expect("the caller has found a delta");
         let reject =
             |delta: &TokenDelta| BlockDefect::InvalidTokens.in_block(delta.reference.link.id);
-        let form =
-            Form::from_file(base, &oldest.base_starts, limit).ok_or_else(|| reject(oldest))?;
+        let form = Form::from_file(base, &oldest.base_starts, limit, similar)
+            .ok_or_else(|| reject(oldest))?;
         self.deltas.iter().rev().try_fold(form, |form, delta| {
             delta.apply_to(form, limit).ok_or_else(|| reject(delta))
         })
@@ -272,10 +278,15 @@ impl TokenChain {
 }
 
 impl Form {
-    fn from_file(bytes: &[u8], starts: &[usize], limit: usize) -> Option<Self> {
+    fn from_file(
+        bytes: &[u8],
+        starts: &[usize],
+        limit: usize,
+        similar: Option<&TokenizedFile>,
+    ) -> Option<Self> {
         Some(Self {
             kind: DeltaForm::Tokens,
-            bytes: tokenize_file(bytes, starts, limit)?,
+            bytes: tokenize_file(bytes, starts, limit, similar)?.form,
         })
     }
 

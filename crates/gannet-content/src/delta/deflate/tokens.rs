@@ -3,7 +3,7 @@
 //! An edit shifts every later bit of a stream, but changes only the tokens near it. The form depends on
 //! RFC 1951 alone, so it fits every encoder and no library's version can change it.
 
-use std::{iter::repeat_n, sync::LazyLock};
+use std::{iter::repeat_n, ops::Range, sync::LazyLock};
 
 use super::bits::{BitReader, BitWriter, HuffmanCode};
 
@@ -60,32 +60,55 @@ pub(super) struct TokenWriter<'a> {
     run_index: Option<usize>,
 }
 
+/// A file with its token form.
+pub struct TokenizedFile<'a> {
+    pub form: Vec<u8>,
+    /// For each start, the bytes of its stream and their range in `form`, if it was tokenized.
+    streams: Vec<Option<(&'a [u8], Range<usize>)>>,
+}
+
 /// Returns the token form of `bytes`, unless it exceeds `limit` bytes.
 ///
 /// A stream may start at each of `starts`, which ascend, and ends before the next. One that is invalid, or that
 /// [`restore_file`] would encode differently, stays as it is.
-pub fn tokenize_file(bytes: &[u8], starts: &[usize], limit: usize) -> Option<Vec<u8>> {
-    let (mut output, mut copied_length) = (Vec::with_capacity(bytes.len() * 3 / 2), 0);
+///
+/// A stream that `similar` has at the same index is not decoded again.
+pub fn tokenize_file<'a>(
+    bytes: &'a [u8],
+    starts: &[usize],
+    limit: usize,
+    similar: Option<&TokenizedFile>,
+) -> Option<TokenizedFile<'a>> {
+    let (mut form, mut copied_length) = (Vec::with_capacity(bytes.len() * 3 / 2), 0);
     let write_raw = |output: &mut Vec<u8>, raw: &[u8]| {
         output.extend((raw.len() as u32).to_le_bytes());
         output.extend_from_slice(raw);
     };
     let ends = starts.iter().copied().skip(1).chain([bytes.len()]);
-    let mut tokens = Vec::new();
-    for (&start, end) in starts.iter().zip(ends) {
-        tokens.clear();
-        if let Some(length) = tokenize_stream(
-            bytes.get(start..end)?,
-            &mut tokens,
-            limit.checked_sub(output.len())?,
-        ) {
-            write_raw(&mut output, &bytes[copied_length..start]);
-            output.extend_from_slice(&tokens);
+    let (mut buffer, mut streams) = (Vec::new(), Vec::new());
+    for (index, (&start, end)) in starts.iter().zip(ends).enumerate() {
+        let (input, max_length) = (bytes.get(start..end)?, limit.checked_sub(form.len())?);
+        let known = similar.and_then(|file| {
+            let (stream, range) = file.streams.get(index)?.clone()?;
+            (range.len() <= max_length && input.starts_with(stream))
+                .then(|| (stream.len(), &file.form[range]))
+        });
+        buffer.clear();
+        let decoded = match known {
+            None => {
+                tokenize_stream(input, &mut buffer, max_length).map(|length| (length, &*buffer))
+            }
+            known => known,
+        };
+        streams.push(decoded.map(|(length, tokens)| {
+            write_raw(&mut form, &bytes[copied_length..start]);
+            form.extend_from_slice(tokens);
             copied_length = start + length;
-        }
+            (&input[..length], form.len() - tokens.len()..form.len())
+        }));
     }
-    write_raw(&mut output, &bytes[copied_length..]);
-    (output.len() <= limit).then_some(output)
+    write_raw(&mut form, &bytes[copied_length..]);
+    (form.len() <= limit).then_some(TokenizedFile { form, streams })
 }
 
 /// Returns the file whose token form is `tokens`, unless that is invalid or the file has another `size`.
@@ -333,8 +356,29 @@ fn write_value(
     first_symbol: usize,
     output: &mut BitWriter,
 ) -> Option<()> {
-    let index = bases.partition_point(|base| *base <= value) - 1;
+    let index = find_base_index(bases, value);
     code.write_symbol(first_symbol + index, output)?;
     output.write_bits(value - bases[index], count_extra_bits(bases, index));
     Some(())
+}
+
+/// Returns the index of the last of `bases` that is at most `value`. Each doubling has 4 lengths, or 2 distances.
+fn find_base_index(bases: &[u16], value: u16) -> usize {
+    let step_bits = match bases.len() == LENGTH_BASES.len() {
+        true if value == 255 => return bases.len() - 1,
+        true => 2,
+        false => 1,
+    };
+    let extra_bits = (value | 1).ilog2().saturating_sub(step_bits);
+    (extra_bits << step_bits) as usize + usize::from(value >> extra_bits)
+}
+
+#[test]
+fn base_index_equals_that_of_a_search() {
+    for (bases, max_value) in [(&LENGTH_BASES[..], 255), (&DISTANCE_BASES[..], 0x7fff)] {
+        for value in 0..=max_value {
+            let expected = bases.partition_point(|base| *base <= value) - 1;
+            assert_eq!(find_base_index(bases, value), expected, "value {value}");
+        }
+    }
 }

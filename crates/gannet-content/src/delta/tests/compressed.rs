@@ -171,7 +171,9 @@ fn text_form_restores_the_tokens_of_another_encoder() {
     .concat();
     for level in [0, 1, 6, 9] {
         let file = compress_gzip(&sheet, level, 2000);
-        let tokens = tokenize_file(&file, &list_stream_starts(&file), 1 << 20).unwrap();
+        let tokens = tokenize_file(&file, &list_stream_starts(&file), 1 << 20, None)
+            .unwrap()
+            .form;
         assert_eq!(encode_text(&tokens, sheet.len() / 2), None);
         let form = encode_text(&tokens, 1 << 20).unwrap();
         assert_eq!(decode_text(&form, 1 << 20), Some(tokens));
@@ -180,5 +182,27 @@ fn text_form_restores_the_tokens_of_another_encoder() {
             damaged[rng.random_range(0..form.len())] = rng.random();
             assert!(decode_text(&damaged, 1 << 20).is_none_or(|tokens| tokens.len() <= 1 << 20));
         }
+    }
+}
+
+#[test]
+fn streams_of_a_similar_file_leave_the_token_form_as_it_is() {
+    let streams =
+        [b"first", b"other", b"third"].map(|text| compress_gzip(&text.repeat(500), 6, 2000));
+    // Each gzip header has 10 bytes.
+    let join = |indexes: [usize; 2]| {
+        let [first, second] = indexes.map(|index| &streams[index][..]);
+        ([first, second].concat(), [10, first.len() + 10])
+    };
+    let ((old, old_starts), (new, new_starts)) = (join([0, 1]), join([2, 1]));
+    let similar = tokenize_file(&new, &new_starts, 1 << 20, None).unwrap();
+    let tokenize = |limit, similar| Some(tokenize_file(&old, &old_starts, limit, similar)?.form);
+    let length = tokenize(1 << 20, None).unwrap().len();
+    for limit in 0..=length {
+        assert_eq!(
+            tokenize(limit, Some(&similar)),
+            tokenize(limit, None),
+            "limit {limit}"
+        );
     }
 }

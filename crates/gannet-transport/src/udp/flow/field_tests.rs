@@ -55,6 +55,32 @@ fn client_measures_a_throttled_rate_in_either_direction() {
     }
 }
 
+#[test]
+fn shapers_with_small_and_large_buckets_count_as_throttling() {
+    for (burst_bytes, min_count) in [(4000, 33), (8000, 31), (16_000, 31), (64_000, 27)] {
+        let is_detected = |index: &usize| {
+            let (kbit_s, max_delay_ms) =
+                ([256, 1000, 2500][index % 3], [50, 200, 1000][index / 3 % 3]);
+            let round_trip = Duration::from_millis([30, 150][index / 9 % 2]);
+            let link = LinkParameters::for_site(round_trip, [10_000; 2], 0.0);
+            let mut byte_counts = [0; 2];
+            byte_counts[index / 18] = kbit_s as usize * 2000;
+            let scenario = Scenario {
+                impairment: Some(Impairment::RateLimit {
+                    kbit_s,
+                    burst_bytes,
+                    max_delay: Duration::from_millis(max_delay_ms),
+                    is_udp_only: true,
+                }),
+                ..Scenario::new(link, 1, &byte_counts[..1], byte_counts[1])
+            };
+            scenario.run().unwrap().throttlings[0].is_some()
+        };
+        let count = (0..36).filter(is_detected).count();
+        assert!(count >= min_count, "{count} of 36 with {burst_bytes} bytes");
+    }
+}
+
 /// The link and the transfers of `sync_and_clone_change_to_tcp_where_udp_is_throttled`, which runs in real time.
 #[test]
 fn policer_receives_at_most_one_jump_before_throttling_is_measured() {

@@ -137,13 +137,14 @@ pub(super) fn compute_floor(
 }
 
 /// `GANNET_PROFILES` lists names, each optionally with `:RATE_FACTOR:ROUND_TRIP_FACTOR`. `GANNET_SEED` is the first seed,
-/// and `GANNET_SYNCS` the number of samples of each small sync.
+/// `GANNET_SYNCS` the number of samples of each small sync, and `GANNET_TRANSFERS` that of each bulk transfer.
 #[test]
 #[ignore = "a measurement"]
 fn measure_profiles() {
     let names = std::env::var("GANNET_PROFILES").expect("GANNET_PROFILES must list profiles");
     let first_seed = std::env::var("GANNET_SEED").map_or(0, |text| text.parse().unwrap());
     let sync_count = std::env::var("GANNET_SYNCS").map_or(500, |text| text.parse().unwrap());
+    let transfer_count = (std::env::var("GANNET_TRANSFERS").ok()).map(|text| text.parse().unwrap());
     println!(
         "Floors at p50, p95, p99 | bulk: floors, bytes, queue in round trips, competitor's share, throttled"
     );
@@ -171,10 +172,11 @@ fn measure_profiles() {
             row += &format!("{p50:.2} {p95:.2} {p99:.2} | ");
         }
         for direction in [Direction::Download, Direction::Upload] {
-            let count = (60_000 / case.link.get_kbit_s(direction)).clamp(2, 24);
+            let count =
+                transfer_count.unwrap_or((60_000 / case.link.get_kbit_s(direction)).clamp(2, 24));
             let bulk = case.measure_bulk(direction, count);
             row += &format!(
-                "{:.3} {:.2} {:.2} {:.2} {:.1} | ",
+                "{:.3} {:.2} {:.2} {:.2} {:.2} | ",
                 bulk.floor_ratio,
                 bulk.byte_ratio,
                 bulk.queue_rounds,
@@ -325,6 +327,20 @@ fn aggregation_does_not_count_as_throttling() {
     ] {
         let bulk = Case::new(name).measure_bulk(Direction::Upload, 2);
         assert!(bulk.throttled_fraction == 0.0, "{name}: {bulk:?}");
+    }
+}
+
+#[test]
+fn jitter_and_short_time_slots_rarely_count_as_throttling() {
+    let mut wifi = Case::new("wifi_jitter");
+    (wifi.link.upload_kbit_s, wifi.link.rtt) = (1000, Duration::from_millis(150));
+    for (case, max_fraction) in [(Case::new("certus"), 0.04), (wifi, 0.13)] {
+        let bulk = case.measure_bulk(Direction::Upload, 96);
+        assert!(
+            bulk.throttled_fraction < max_fraction,
+            "{}: {bulk:?}",
+            case.profile
+        );
     }
 }
 

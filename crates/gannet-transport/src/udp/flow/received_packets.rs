@@ -23,7 +23,11 @@ const MIN_PAIR_SECONDS: f64 = 0.002;
 /// The first pairs, which a token bucket passes at the line's rate. A tight pair is at most this many times as far apart.
 const BURST_PAIR_COUNT: u32 = 32;
 const TIGHT_PAIR_FACTOR: f64 = 3.0;
-const MIN_TIGHT_PAIR_FRACTION: f64 = 0.6;
+/// Jitter or a time slot rarely compresses this many pairs, and a large token bucket does.
+const LONG_BURST_PAIR_COUNT: u32 = 16;
+/// The fraction of tight pairs that rules out a shaper: after a shorter burst, and after such a long one.
+/// A large bucket refills whenever its queue is empty, so it passes more tight pairs than a small one.
+const MIN_TIGHT_PAIR_FRACTIONS: [f64; 2] = [0.4, 0.6];
 
 #[derive(Default)]
 pub(super) struct ReceivedPackets {
@@ -44,6 +48,8 @@ pub(super) struct ReceivedPackets {
     /// The highest early estimate of the capacity, and the recent fraction of pairs that arrived at about that rate.
     max_capacity: u64,
     tight_pair_fraction: f64,
+    /// The estimate after [`LONG_BURST_PAIR_COUNT`] pairs.
+    long_burst_capacity: u64,
 }
 
 impl ReceivedPackets {
@@ -93,6 +99,9 @@ impl ReceivedPackets {
             }
             if self.pair_count <= BURST_PAIR_COUNT {
                 self.max_capacity = self.max_capacity.max(self.estimate_capacity());
+            }
+            if self.pair_count == LONG_BURST_PAIR_COUNT {
+                self.long_burst_capacity = self.capacity;
             }
             let is_tight =
                 spacing.as_secs_f64() * self.max_capacity as f64 <= TIGHT_PAIR_FACTOR * size as f64;
@@ -148,7 +157,9 @@ impl ReceivedPackets {
 
     /// Returns whether pairs still arrive as the first ones did. Behind a shaper few do.
     pub fn has_tight_pairs(&self) -> bool {
-        self.tight_pair_fraction > MIN_TIGHT_PAIR_FRACTION
+        let had_long_burst =
+            self.long_burst_capacity as f64 > TIGHT_PAIR_FACTOR * self.capacity as f64;
+        self.tight_pair_fraction > MIN_TIGHT_PAIR_FRACTIONS[usize::from(had_long_burst)]
     }
 
     /// Returns the ranges to acknowledge, highest first.

@@ -32,6 +32,7 @@ const OTHER_LINKS: [FieldLink; 8] = [
     ("wifi_loss_5", 50, [8000, 4000], 0.0, 2.0),
 ];
 const SERIES_LENGTH: u64 = 4;
+const MIN_OUTAGE: Duration = Duration::from_secs(2);
 
 /// One reconnect, with its probe.
 #[derive(Clone, Copy)]
@@ -127,6 +128,70 @@ fn measure_reconnects() {
             )
         });
         println!("{:20} {}", link.0, cells.join(" | "));
+    }
+}
+
+/// Runs a bulk transfer through an outage of 2 to 8 s. Returns the seconds from its end until a save behind the
+/// transfer has arrived, and the seconds that it has cost beyond its length.
+fn run_outage(field_link: FieldLink, direction_index: usize, seed: u64) -> [f64; 2] {
+    let (name, rtt_ms, bandwidth, loss_fraction, _) = field_link;
+    let link = LinkParameters::for_site(Duration::from_millis(rtt_ms), bandwidth, loss_fraction);
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let [start, length] = [40 * link.rtt / 3..20 * link.rtt, MIN_OUTAGE..4 * MIN_OUTAGE]
+        .map(|range| random.random_range(range));
+    let mut byte_counts = [0; 2];
+    byte_counts[direction_index] = (bandwidth[1 - direction_index] * rtt_ms * 10) as usize;
+    let scenario = Scenario {
+        profile: name.parse().unwrap(),
+        outage: start..start + length,
+        ..Scenario::new(link, seed, &byte_counts[..1], byte_counts[1])
+    };
+    let outcome = scenario.run().unwrap();
+    let baseline = Scenario {
+        outage: Duration::ZERO..Duration::ZERO,
+        ..scenario
+    };
+    let baseline_time = baseline.run().unwrap().completion_times[0];
+    [
+        outcome.recovery_times[direction_index]
+            .unwrap()
+            .as_secs_f64(),
+        outcome.completion_times[0].as_secs_f64() - (baseline_time + length).as_secs_f64(),
+    ]
+}
+
+/// Returns the median, the 90th and the 99th percentile of each result of [`run_outage`].
+fn measure_recoveries(
+    link: FieldLink,
+    direction_index: usize,
+    seeds: std::ops::Range<u64>,
+) -> [[f64; 3]; 2] {
+    let results: Vec<_> = (seeds.into_par_iter())
+        .map(|seed| run_outage(link, direction_index, seed))
+        .collect();
+    [0, 1].map(|index| {
+        let mut values = Vec::from_iter(results.iter().map(|result| result[index]));
+        values.sort_by(f64::total_cmp);
+        [50, 90, 99].map(|percent| values[values.len() * percent / 100])
+    })
+}
+
+/// `GANNET_SEED` is the first seed.
+#[test]
+#[ignore = "a measurement"]
+fn measure_outages() {
+    let first_seed = std::env::var("GANNET_SEED").map_or(0, |text| text.parse().unwrap());
+    println!("Seconds at p50, p90, p99 until a save arrives, and lost in all: upload | download");
+    for link in [1, 2, 4, 5]
+        .map(|index| LINKS[index])
+        .iter()
+        .chain(&OTHER_LINKS[7..])
+    {
+        let cells = [0, 1].map(|direction_index| {
+            let seeds = first_seed..first_seed + 200;
+            format!("{:5.2?}", measure_recoveries(*link, direction_index, seeds))
+        });
+        println!("{:14} {}", link.0, cells.join(" | "));
     }
 }
 

@@ -16,6 +16,8 @@ use crate::{
 
 /// The size of the request that starts an exchange and of the message that ends it.
 pub(super) const MESSAGE_BYTES: usize = 400;
+/// The size of the save in [`Outcome::recovery_times`].
+const SAVE_BYTES: usize = 10_000;
 const IP_AND_UDP_HEADER_BYTES: usize = 28;
 const PACKET_OVERHEAD_BYTES: usize = 27;
 /// The idle timeout of the driver, which ends a connection once the flow's allowance has passed too.
@@ -88,6 +90,8 @@ pub(super) struct Outcome {
     pub max_late_queue_delay: Duration,
     /// The median of that time over the large packets of the whole run.
     pub median_queue_delay: Duration,
+    /// For the first device's upload and download: the time from the end of the outage until a save that is written then has been read.
+    pub recovery_times: [Option<Duration>; 2],
 }
 
 struct Party {
@@ -230,12 +234,16 @@ impl Scenario {
         if let Some(impairment) = self.impairment {
             network.link.set_impairment(impairment);
         }
+        let (mut save_offsets, mut recovery_times) = (None, [None; 2]);
         let mut now = Duration::ZERO;
         loop {
             if now > self.time_limit {
                 return Err(FlowError::IdleTimeout);
             }
             network.link.is_online = !self.outage.contains(&now);
+            if now >= self.outage.end {
+                save_offsets.get_or_insert([0, 1].map(|index| parties[index].written_bytes));
+            }
             while let Some(entry) = network
                 .in_flight
                 .first_entry()
@@ -347,6 +355,11 @@ impl Scenario {
                     (time_us as u64).next_multiple_of(TIMER_TICK_US),
                 ));
             }
+            for (index, offset) in save_offsets.into_iter().flatten().enumerate() {
+                if parties[index ^ 1].read_bytes >= offset + SAVE_BYTES {
+                    recovery_times[index].get_or_insert(now - self.outage.end);
+                }
+            }
             let clients = parties.iter().step_by(2);
             if clients.clone().any(|party| party.throttling.is_some()) {
                 bytes_before_throttling.get_or_insert(network.sent_bytes);
@@ -369,6 +382,7 @@ impl Scenario {
                 return Ok(Outcome {
                     median_queue_delay: delays.get(delays.len() / 2).copied().unwrap_or_default(),
                     completion_times,
+                    recovery_times,
                     throttlings: clients.map(|party| party.throttling).collect(),
                     bytes_before_throttling,
                     bytes_before_protocol_change,

@@ -291,6 +291,11 @@ impl RateController {
         {
             self.handle_interval(&interval);
         }
+        // A flow with little to send never tests its jump, whose estimate may have come from a single time slot.
+        if let Some(capacity) = self.capacity.filter(|_| self.is_rate_confirmed) {
+            let bandwidth = self.loss.add_random_loss(self.bandwidth);
+            self.rate = self.rate.min(STARTUP_GAIN * capacity.max(bandwidth));
+        }
         self.rate = self.rate.clamp(self.limit_to_share(MIN_RATE), MAX_RATE);
     }
 
@@ -489,6 +494,39 @@ impl Sample {
         Delays {
             one_way: self.arrival_time - self.send_time,
             rtt: self.rtt,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn untested_jump_falls_with_the_estimate_of_the_capacity() {
+        let mut controller = RateController::new();
+        for index in 0..8 {
+            let (send_time, total_bytes) = (f64::from(index), f64::from(index + 1) * 5000.0);
+            controller.add_idle_time(Duration::from_millis(990));
+            let sample = Sample {
+                send_time,
+                sent_bytes: total_bytes,
+                pacing: controller.get_pacing(),
+                arrival_time: send_time + 0.4,
+                arrived_bytes: total_bytes,
+                rtt: 0.8,
+                ack_time: send_time + 0.8,
+            };
+            let is_estimate_corrected = index == 7;
+            assert!(!is_estimate_corrected || controller.is_rate_confirmed());
+            controller.handle_sample(sample, Some(if is_estimate_corrected { 1e5 } else { 5e7 }));
+            let expected_range = if is_estimate_corrected {
+                1e5..=2e5
+            } else {
+                5e5..=1e6
+            };
+            let rate = controller.get_rate();
+            assert!(expected_range.contains(&rate), "sample {index}: {rate}");
         }
     }
 }

@@ -28,6 +28,9 @@ use crate::{
 const MAX_KEEPALIVE_BYTES: u64 = 60;
 /// A stream that has just moved more than this is probably in a transfer, whose writer may be blocked.
 const MIN_TRANSFER_BYTES: u64 = 4000;
+/// A stream that has sent more than this without a pause is probed after each silence of the delay, not only after the first.
+const MIN_UPLOAD_BYTES: u64 = 32_000;
+const UPLOAD_PROBE_DELAY: Duration = Duration::from_millis(1500);
 /// So many probes, this far apart or a round trip if that is longer, must stay unanswered at least.
 const PROBE_COUNT: u32 = 3;
 const PROBE_INTERVAL: Duration = Duration::from_millis(600);
@@ -40,6 +43,19 @@ pub(super) enum Outage {
     Continuing(Duration),
     /// It answers probes again, and the connection's timers have backed off.
     Ended(Answer),
+}
+
+/// Decides when a connection's silence needs a probe.
+struct SilenceDetector<'a> {
+    counters: &'a ByteCounters,
+    timing: &'a PathTiming,
+    keepalive_interval: Duration,
+    /// The sent and the received bytes when the latest wait began.
+    previous_bytes: [u64; 2],
+    /// When the received bytes were last seen to grow.
+    arrival_time: Instant,
+    /// The sent bytes when the server was last silent for most of `keepalive_interval`.
+    quiet_sent_bytes: u64,
 }
 
 /// Completes once the server answers neither the connection with `counters` nor new probes, or only a later probe.
@@ -55,10 +71,11 @@ pub(super) async fn detect_outage<F: Future<Output = ()>>(
     probe_request: &Notify,
     wait_for_report: impl Fn() -> F,
 ) -> Outage {
+    let mut detector = SilenceDetector::new(counters, timing, keepalive_interval);
     loop {
         let mut report = pin!(wait_for_report().fuse());
         let (silence_start, received_bytes) = tokio::select! {
-            silence = wait_for_missing_answer(server, counters, timing, keepalive_interval) => silence,
+            silence = detector.wait_for_missing_answer(server) => silence,
             () = &mut report => (Instant::now(), counters.get_bytes_received()),
         };
         // A handshake has its own timeouts.
@@ -73,10 +90,13 @@ pub(super) async fn detect_outage<F: Future<Output = ()>>(
             .get_progress_timeout(Duration::ZERO)
             .unwrap_or_default()
             / ALLOWANCE_DIVISOR;
-        let start_time = Instant::now();
-        let probing = probe_until_answered(server, route, interval, || {
+        let (start_time, delivered_bytes) = (Instant::now(), counters.get_delivered_bytes()[0]);
+        // A server says little during an upload, but its kernel acknowledges it.
+        let has_recovered = || {
             counters.get_bytes_received() != received_bytes
-        });
+                || counters.get_delivered_bytes()[0] != delivered_bytes
+        };
+        let probing = probe_until_answered(server, route, interval, has_recovered);
         let wait_for_deadline = async {
             sleep(PROBE_COUNT * interval).await;
             if !report.is_terminated() {
@@ -86,15 +106,34 @@ pub(super) async fn detect_outage<F: Future<Output = ()>>(
         };
         let outage = tokio::select! {
             biased;
-            answer = probing => answer
-                .filter(|answer| follows_lost_probe(answer, start_time, server.get_round_trip()))
-                .map(Outage::Ended),
+            answer = probing => match answer {
+                Some(answer) if !has_recovered() => confirm_end(server, answer, start_time).await.map(Outage::Ended),
+                _ => None,
+            },
             _ = wait_for_deadline => Some(Outage::Continuing(silence_start.elapsed())),
         };
-        if let Some(outage) = outage.filter(|_| counters.get_bytes_received() == received_bytes) {
+        if let Some(outage) = outage.filter(|_| !has_recovered()) {
             return outage;
         }
     }
+}
+
+/// Returns an answer that shows an outage since `start_time` to have ended, if `answer` or one further probe does.
+async fn confirm_end(server: &Arc<Server>, answer: Answer, start_time: Instant) -> Option<Answer> {
+    let (route, round_trip) = (answer.route, server.get_round_trip());
+    if follows_lost_probe(&answer, start_time, round_trip) {
+        return Some(answer);
+    }
+    // The kernel's later retransmissions drift from whole seconds, so the answer to one resembles a queued answer.
+    if answer.stream.is_none() || answer.round_trip < round_trip + PROBE_COUNT * PROBE_INTERVAL {
+        return None;
+    }
+    drop(answer);
+    let probe = run_probe(server.clone(), route, Vec::new());
+    timeout(round_trip + PROBE_INTERVAL / 2, probe)
+        .await
+        .ok()?
+        .ok()
 }
 
 /// Returns whether `answer` has overtaken the probe of `start_time`, on a path with `round_trip` and without a long queue.
@@ -104,41 +143,79 @@ fn follows_lost_probe(answer: &Answer, start_time: Instant, round_trip: Duration
         && answer.round_trip - syn_wait < round_trip + PROBE_INTERVAL / 2
 }
 
-/// Returns since when the connection has received nothing, and its received bytes.
-async fn wait_for_missing_answer(
-    server: &Server,
-    counters: &ByteCounters,
-    timing: &PathTiming,
-    keepalive_interval: Duration,
-) -> (Instant, u64) {
-    let mut previous_bytes = counters.get_bytes_sent() + counters.get_bytes_received();
-    'restart: loop {
-        let (start_time, sent_bytes, received_bytes) = (
-            Instant::now(),
-            counters.get_bytes_sent(),
-            counters.get_bytes_received(),
-        );
-        let total_bytes = sent_bytes + received_bytes;
-        let moved_bytes = total_bytes - std::mem::replace(&mut previous_bytes, total_bytes);
-        let (mut due_time, ignored_bytes) = match timing.has_keepalives() {
-            true => (None, 0),
-            false if moved_bytes > MIN_TRANSFER_BYTES => (Some(start_time), 0),
-            false => (Some(start_time + keepalive_interval), MAX_KEEPALIVE_BYTES),
-        };
-        while due_time.is_none_or(|time| Instant::now() < time + server.get_round_trip()) {
-            sleep_until_tick(TICK).await;
-            let is_handshaking = timing.get_progress_timeout(Duration::ZERO).is_none();
-            if is_handshaking || counters.get_bytes_received() != received_bytes {
-                continue 'restart;
-            }
-            // Without a route, the packets of a UDP connection do not count as sent.
-            if counters.get_bytes_sent() > sent_bytes + ignored_bytes
-                || timing.get_overdue_time().is_some()
-            {
-                due_time = due_time.into_iter().chain([Instant::now()]).min();
-            }
+impl<'a> SilenceDetector<'a> {
+    fn new(
+        counters: &'a ByteCounters,
+        timing: &'a PathTiming,
+        keepalive_interval: Duration,
+    ) -> Self {
+        Self {
+            counters,
+            timing,
+            keepalive_interval,
+            previous_bytes: [counters.get_bytes_sent(), counters.get_bytes_received()],
+            arrival_time: Instant::now(),
+            quiet_sent_bytes: counters.get_bytes_sent(),
         }
-        return (start_time, received_bytes);
+    }
+
+    /// Returns since when the connection has received nothing, and its received bytes.
+    async fn wait_for_missing_answer(&mut self, server: &Server) -> (Instant, u64) {
+        let (counters, timing) = (self.counters, self.timing);
+        'restart: loop {
+            let (start_time, sent_bytes, received_bytes) = (
+                Instant::now(),
+                counters.get_bytes_sent(),
+                counters.get_bytes_received(),
+            );
+            let moved_bytes = sent_bytes + received_bytes - self.previous_bytes.iter().sum::<u64>();
+            self.record_bytes([sent_bytes, received_bytes]);
+            // A proxy takes megabytes at once, and only the server's progress reports then cross the socket.
+            // They are as small as keepalives, but more frequent.
+            let is_uploading = sent_bytes > self.quiet_sent_bytes + MIN_UPLOAD_BYTES;
+            let (mut due_time, ignored_bytes) = match timing.has_keepalives() {
+                true => (None, 0),
+                false if moved_bytes > MIN_TRANSFER_BYTES => (Some(start_time), 0),
+                false if is_uploading => {
+                    (Some(start_time + UPLOAD_PROBE_DELAY), MAX_KEEPALIVE_BYTES)
+                }
+                false => (
+                    Some(start_time + self.keepalive_interval),
+                    MAX_KEEPALIVE_BYTES,
+                ),
+            };
+            let mut delivered_bytes = counters.get_delivered_bytes()[0];
+            while due_time.is_none_or(|time| Instant::now() < time + server.get_round_trip()) {
+                sleep_until_tick(TICK).await;
+                let is_handshaking = timing.get_progress_timeout(Duration::ZERO).is_none();
+                if is_handshaking || counters.get_bytes_received() != received_bytes {
+                    continue 'restart;
+                }
+                // Without a route, the packets of a UDP connection do not count as sent.
+                if counters.get_bytes_sent() > sent_bytes + ignored_bytes
+                    || timing.get_overdue_time().is_some()
+                {
+                    due_time = due_time.into_iter().chain([Instant::now()]).min();
+                }
+                // No probe is needed while the kernel gets acknowledgements.
+                let [latest_bytes, _] = counters.get_delivered_bytes();
+                if std::mem::replace(&mut delivered_bytes, latest_bytes) != latest_bytes {
+                    due_time = due_time.map(|time| time.max(Instant::now()));
+                }
+            }
+            return (start_time, received_bytes);
+        }
+    }
+
+    /// Takes the sent and the received bytes at the start of a wait.
+    fn record_bytes(&mut self, byte_counts: [u64; 2]) {
+        let [sent_bytes, received_bytes] = std::mem::replace(&mut self.previous_bytes, byte_counts);
+        if self.arrival_time.elapsed() > self.keepalive_interval * 3 / 4 {
+            self.quiet_sent_bytes = sent_bytes;
+        }
+        if received_bytes != byte_counts[1] {
+            self.arrival_time = Instant::now();
+        }
     }
 }
 
@@ -172,7 +249,9 @@ async fn probe_until_answered(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{DialOptions, Dialer, Identity, timing::Allowance, url::RemoteUrl};
+    use crate::{
+        DialOptions, Dialer, Identity, counters::Direction, timing::Allowance, url::RemoteUrl,
+    };
 
     #[tokio::test(start_paused = true)]
     async fn probe_request_or_report_ends_the_wait_for_a_queue_but_not_the_first_probes() {
@@ -215,6 +294,38 @@ mod tests {
             };
             assert!(expected_seconds.contains(&silence.as_secs()), "{silence:?}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silence_is_probed_repeatedly_until_a_buffered_upload_has_ended() {
+        let identity = Identity::from_seed(&[1; 32]);
+        let url = RemoteUrl::new(([127, 0, 0, 1], 1).into(), identity.get_peer_key());
+        let dialer =
+            Dialer::new(&url, &identity, DialOptions::default(), Default::default()).unwrap();
+        let (counters, timing) = (
+            ByteCounters::default(),
+            PathTiming::new(Allowance::default()),
+        );
+        let mut detector = SilenceDetector::new(&counters, &timing, Duration::from_secs(10));
+        sleep(Duration::from_secs(9)).await;
+        counters.add_socket_bytes(Direction::Sent, 1_000_000);
+        let mut measure_wait = async || {
+            let start_time = Instant::now();
+            detector.wait_for_missing_answer(&dialer.server).await;
+            start_time.elapsed().as_secs()
+        };
+        // Each progress report is followed by two answered probes.
+        for _ in 0..10 {
+            counters.add_socket_bytes(Direction::Received, 51);
+            assert!(measure_wait().await <= 2 && measure_wait().await <= 2);
+        }
+        let mut probe_count = 0;
+        while measure_wait().await < 10 {
+            probe_count += 1;
+            assert!(probe_count <= 4, "an idle connection is still probed");
+        }
+        counters.add_socket_bytes(Direction::Received, 51);
+        assert_eq!(measure_wait().await, 10);
     }
 
     #[test]

@@ -10,6 +10,7 @@ mod order;
 mod profiles;
 mod sites;
 mod time_shares;
+mod windows;
 
 use std::{fs, net::IpAddr, process::Command, time::Duration};
 

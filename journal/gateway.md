@@ -93,7 +93,16 @@ The first read in a repository whose content was deferred still changes the sele
 ## A compacted laptop that is offline
 
 `test_compacted_laptop_merges_offline` failed in 9 of 64 runs, with a conflict and no lost row. Compaction kept a client's base, but dropped a block of the common ancestor of the file's current merge,
-whenever the repository's seed cut that version into two chunks. It now keeps every version of a table that a client has. That costs a pass over the history per compaction, which was not timed.
+whenever the repository's seed cut that version into two chunks. It now keeps every version of a table that a client has.
+
+That first cost a second pass over the history, and a first one in each sync that drops rebuilt blocks again. It now reads only the segments that the tree's index lists for those tables.
+
+| `compact --dry-run` beside 300,000 operations, median CPU s of 5 | The pass | The index |
+|---|---|---|
+| No client | 0.70 | 0.71 |
+| A client has a table with 11 versions | 1.30 | 0.64 |
+
+Both kept the same bytes. Keeping only the versions from the common ancestor on was not built: the search for corrected records also reads up to 64 earlier ones.
 
 ## Times when the gateway was written
 

@@ -225,11 +225,13 @@ impl FileManager<'_> {
                 }
             }
         }
-        if !table_paths.is_empty() {
-            repository.for_each_block_version(|_, path, root, _| {
-                roots.extend(table_paths.contains(path).then_some(root));
-            })?;
+        let (tree, mut positions) = (repository.get_tree()?, Vec::new());
+        for path in &table_paths {
+            positions.extend(tree.list_change_positions(path)?);
         }
+        repository.for_each_content_at(positions, |path, content, _| {
+            roots.extend(table_paths.contains(path).then_some(content.root));
+        })?;
         Ok(roots)
     }
 }

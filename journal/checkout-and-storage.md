@@ -28,7 +28,29 @@ In the profile of the loaded one, renames are about a quarter of the installing 
 - Listing the unread links once per batch saves four lookups per file, and was expected to save 3 s. **No gain showed** in wall or system time, and the profile was not repeated.
 - What is left to try is to stage each new directory whole and rename it once. That saves the rename and the lock for two thirds of the files. Recovery reads one slot per file, so it needs a new kind of journal entry.
 
-**Eight repositories** need 7 to 10 flushes of Gannet's own. The rest are SQLite's checkpoints at the exit.
+**A later attempt gained nothing.** On another loaded machine the same code took 13 to 14 s of system time and 14 s of user time, with 0.5 to 1.7 cores busy while it installed files.
+Its wall time was 24 s on the shared disk, and 17 to 25 s on ext4 on a loop device in memory. So half of the 26.5 s above belongs to that machine, and the goal is still not shown on a real disk. Every file was compared.
+
+| Files per batch, two runs each in memory | Wall s | CPU s |
+|---|---|---|
+| 2,048 | 21, 25 | 27, 29 |
+| 8,192, which stays | 23, 21 | 27, 25 |
+| 32,768, with 50 MB more memory | 20, 18 | 27, 25 |
+
+The wall times vary as much with the load. A C model of the staging and renaming threads alone, with 120,000 files on 2 cores, bounds what other layouts can gain:
+
+| Staging, three runs | Wall s | System s |
+|---|---|---|
+| One directory, as now | 5.2 to 6.1 | 6.6 to 6.9 |
+| One thread creates the files | 4.7 to 6.0 | 5.4 to 6.4 |
+| Long slot names, for shorter searches of a directory block | 5.2 to 5.8 | 5.8 to 6.3 |
+| `O_TMPFILE` and `linkat`, to allocate outside the lock | 5.5 to 5.8 | 5.9 to 6.6 |
+| A directory per thread and batch | 3.6 to 4.3 | 4.5 to 4.9 |
+| Each new directory is staged whole | 2.5 to 2.8 | 2.8 to 2.9 |
+
+Only the last two gain, about 2 and 3 s. Both change where recovery finds a slot, and were not built. The first 8 s still write no file.
+
+**Eight repositories** need 7 to 10 flushes of Gannet's own. The rest are SQLite's checkpoints at the exit, which [a longer log](flush-intents.md#a-longer-log-at-the-exit) has since made rarer.
 
 **A new process** scans the directory and visits each merged file once, which is 45 µs per file.
 

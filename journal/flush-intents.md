@@ -77,3 +77,21 @@ The emulated disk does not merge flushes, so it shows none of this gain.
 - **The first flush of a process** does not know the flush time, and so waits for nobody.
 - **80 repositories.** Only 16 passes run at once, and each holds its thread for the two flushes after its renames.
 - **A database** has SQLite's 3 or 4 unshared flushes. A VFS cannot skip the checkpoint's flush of the log, which covers other connections' frames too.
+
+## A longer log at the exit
+
+With 8 repositories, the block index's log grew by about 600 kB per sync, so 9 of 10 syncs checkpointed it. Opening a database costs 0.6 ms per MiB of log, and a checkpoint costs 5 flushes.
+The limit is now 2 MiB. No commit's flush changes, and neither does the order of SQLite's own.
+
+The method is the one above, with 70 syncs in a row on a loaded machine. Every file was compared.
+
+| `gannet sync` | 512 KiB | 2 MiB | Goal |
+|---|---|---|---|
+| 8 repositories: median and mean flushes | 18, 21.2 | 10, 13.2 | 8: **missed** |
+| Its median seconds, and mean CPU s | 0.58, 0.22 | 0.45, 0.23 | |
+| 1 repository: median and mean flushes | 6, 8.3 | 6, 6.8 | 6 |
+
+The former limit stays on a disk under 655 MB, and for the block index of a process that erases or deletes blocks. Without that, a fault test of erasure freed less than 90% in 2 of 4 runs.
+
+A sync without a checkpoint makes 7 to 10 flushes, and about half of the syncs still have one. The history's log takes 3.4 flushes where 2 would do, since the eight passes reach it in two groups.
+A limit of 4 MiB would halve the checkpoints again, for 1.2 ms more per database and command at worst and twice the space. Sharing SQLite's flushes would need its descriptors. Neither was built.

@@ -8,7 +8,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc, Once,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     thread::{self, JoinHandle},
     time::Duration,
@@ -26,8 +26,11 @@ use self::{error::IoContext, vfs::BaseVfs};
 
 /// The read connections that stay open between reads.
 const MAX_IDLE_CONNECTIONS: usize = 32;
-/// Every new process reads the whole write-ahead log, so the last one to exit checkpoints a longer one.
-const MAX_WAL_BYTES_AT_CLOSE: u64 = 512 << 10;
+/// Every new process reads the whole write-ahead log, at 0.6 ms per MiB, so the last one to exit checkpoints a longer one.
+/// That costs 5 flushes. See `journal/flush-intents.md`.
+const MAX_WAL_BYTES_AT_CLOSE: u64 = 2 << 20;
+/// Replaces [`MAX_WAL_BYTES_AT_CLOSE`] on a disk that is too small for [`CHECKPOINT_PAGES`], and after [`Database::save_space_at_close`].
+const SPACE_SAVING_WAL_BYTES: u64 = 512 << 10;
 /// A checkpoint starts in the background when this many pages wait in the write-ahead log.
 const CHECKPOINT_PAGES: i32 = 2000;
 /// The capacity that a disk needs for each of those pages. On a smaller one, a checkpoint starts earlier,
@@ -105,6 +108,8 @@ pub struct Database {
     readers: Mutex<Vec<Connection>>,
     writer: Arc<Mutex<Option<Connection>>>,
     checkpoint: Mutex<Checkpoint>,
+    /// See [`Self::save_space_at_close`].
+    saves_space: AtomicBool,
 }
 
 /// The latest background checkpoint.
@@ -219,6 +224,7 @@ impl Database {
             readers: Mutex::default(),
             writer: Arc::default(),
             checkpoint: Mutex::default(),
+            saves_space: AtomicBool::new(false),
         };
         if !has_wal && !matches!(database.read(is_in_wal_mode), Ok(false)) {
             database.leave_wal_mode()?;
@@ -365,6 +371,11 @@ impl Database {
         self.release_memory();
     }
 
+    /// Has a shorter write-ahead log checkpointed when this is dropped, for a caller that is freeing disk space.
+    pub fn save_space_at_close(&self) {
+        self.saves_space.store(true, Relaxed);
+    }
+
     /// Frees the page cache of the write connection.
     pub fn release_memory(&self) {
         self.writer.lock().take();
@@ -434,6 +445,13 @@ impl Database {
         Ok(connection)
     }
 
+    /// Returns [`CHECKPOINT_PAGES`], or fewer on a small disk.
+    fn compute_checkpoint_pages(&self) -> i32 {
+        let space = filesystem::DiskSpace::measure(&self.path);
+        let total_bytes = space.map_or(u64::MAX, |space| space.total_bytes);
+        (total_bytes / DISK_BYTES_PER_CHECKPOINT_PAGE).min(CHECKPOINT_PAGES as u64) as i32
+    }
+
     fn start_checkpoint_if_due(&self, connection: &Connection) {
         let Ok((page_count, _)) = connection.wal_checkpoint_v2(Some("main"), CheckpointMode::NOOP)
         else {
@@ -444,16 +462,11 @@ impl Database {
             checkpoint.page_count = 0;
         }
         let waiting_count = page_count - checkpoint.page_count;
-        let compute_threshold = || {
-            let space = filesystem::DiskSpace::measure(&self.path);
-            let total_bytes = space.map_or(u64::MAX, |space| space.total_bytes);
-            (total_bytes / DISK_BYTES_PER_CHECKPOINT_PAGE).min(CHECKPOINT_PAGES as u64) as i32
-        };
         if waiting_count > FINAL_PASS_PAGES
             && waiting_count
                 >= *checkpoint
                     .threshold_pages
-                    .get_or_insert_with(compute_threshold)
+                    .get_or_insert_with(|| self.compute_checkpoint_pages())
             && checkpoint
                 .thread
                 .as_ref()
@@ -586,8 +599,12 @@ impl Drop for Database {
         if let Some(thread) = self.checkpoint.get_mut().thread.take() {
             let _ = thread.join();
         }
-        let wal = fs::metadata(self.get_sibling_path("-wal"));
-        if wal.is_ok_and(|wal| wal.len() > MAX_WAL_BYTES_AT_CLOSE) {
+        let wal_bytes = fs::metadata(self.get_sibling_path("-wal")).map_or(0, |wal| wal.len());
+        if wal_bytes > MAX_WAL_BYTES_AT_CLOSE
+            || wal_bytes > SPACE_SAVING_WAL_BYTES
+                && (*self.saves_space.get_mut()
+                    || self.compute_checkpoint_pages() < CHECKPOINT_PAGES)
+        {
             for connection in self.readers.get_mut().iter().chain(&*self.writer.lock()) {
                 // On failure the log stays, and the next process tries again.
                 let _ = connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false);

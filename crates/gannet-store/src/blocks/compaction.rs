@@ -49,7 +49,7 @@ impl BlockStore {
         let has_work = !self.list_sparse_packs()?.is_empty();
         let is_complete = self.compact_sparse_packs(should_continue)?;
         if has_work && is_complete {
-            // The log of the moves would otherwise keep up to 512 KiB of the freed space. A failure costs only that.
+            // The log of the moves would otherwise keep a part of the freed space. A failure costs only that.
             drop(self.get_index().truncate_wal());
         }
         released.map(|()| is_complete)

@@ -53,6 +53,7 @@ impl BlockStore {
         repository: &RepositoryId,
         blocks: &[BlockId],
     ) -> Result<BlockUsage, StoreError> {
+        self.get_index().save_space_at_close();
         let mut removed = BlockUsage::default();
         let mut packs: BTreeMap<i64, (Pack, Vec<BlockRecord>)> = BTreeMap::new();
         self.write_repository(repository, |connection, number| {

@@ -200,6 +200,7 @@ impl BlockStore {
         orphans: &[BlockId],
         should_continue: StepCallback,
     ) -> Result<(u64, bool), StoreError> {
+        self.get_index().save_space_at_close();
         let (repository, token) = (
             plan.state.get_repository(),
             gannet_core::generate_random::<[u8; 16]>(),

@@ -108,6 +108,16 @@ impl CatchUp {
                 .is_some_and(|mirrors| mirrors.iter().any(is_awaited))
     }
 
+    /// A deferred request is listed by its prefix, padded with zeros. No mirror completes that id, and the
+    /// request's push needs only the rebuild.
+    fn must_wait(&self, repository: &RepositoryId) -> bool {
+        let prefix = repository.get_prefix();
+        match repository.0[prefix.len()..].iter().all(|byte| *byte == 0) {
+            true => self.rebuild.is_withheld(&prefix),
+            false => self.is_catching_up(repository),
+        }
+    }
+
     /// Waits until one of `repositories` is not catching up. It needs [`Self::wake_waiters`].
     pub async fn wait_for_any(&self, repositories: &[RepositoryId]) {
         let mut subscription = self.caught_up.subscribe();
@@ -121,7 +131,7 @@ impl CatchUp {
         if was_empty {
             self.progress.notify_one();
         }
-        if repositories.iter().all(|id| self.is_catching_up(id)) {
+        if repositories.iter().all(|id| self.must_wait(id)) {
             subscription.wait_for_change().await;
         }
     }
@@ -136,11 +146,8 @@ impl CatchUp {
                 .flatten()
                 .map(|time| time + MIRROR_TIMEOUT);
             let deadline = deadlines.filter(|deadline| *deadline > now).min();
-            let caught_up = Vec::from_iter(
-                self.awaited
-                    .lock()
-                    .extract_if(|id| !self.is_catching_up(id)),
-            );
+            let caught_up =
+                Vec::from_iter(self.awaited.lock().extract_if(|id| !self.must_wait(id)));
             (caught_up.into_iter()).for_each(|repository| self.caught_up.publish(repository));
             match deadline {
                 Some(deadline) => drop(timeout_at(deadline.into(), self.progress.notified()).await),
@@ -211,6 +218,17 @@ mod tests {
         assert_eq!(list_states(), [false, false, true]);
         catch_up.refill.lock().progress_time = Instant::now().checked_sub(MIRROR_TIMEOUT);
         assert_eq!(list_states(), [false; 3]);
+    }
+
+    #[test]
+    fn deferred_request_waits_for_the_rebuild_and_not_for_a_mirror() {
+        let mut catch_up = CatchUp::new(&Arc::default(), Arc::default(), Vec::new());
+        catch_up.refill.lock().progress_time = Some(Instant::now() + Duration::from_secs(3600));
+        let (repository, mut padded_prefix) = (RepositoryId([1; 32]), RepositoryId::ZERO);
+        padded_prefix.0[..8].copy_from_slice(&repository.get_prefix());
+        assert!(catch_up.must_wait(&repository) && !catch_up.must_wait(&padded_prefix));
+        catch_up.rebuild = Arc::new(RebuildQueue::new(true));
+        assert!(catch_up.must_wait(&padded_prefix));
     }
 
     #[tokio::test]

@@ -75,7 +75,7 @@ impl Metrics {
 
     pub fn record(&self, measurement: Measurement<'_>) {
         let count = |family: &Family<Labels, Counter>, reason| {
-            family.get_or_create(&[("reason", reason)]).inc();
+            family.get_or_create(&[("reason", reason)]).inc() + 1
         };
         match measurement {
             Measurement::Served(elapsed) => self.sync_seconds.observe(elapsed.as_secs_f64()),
@@ -95,7 +95,7 @@ impl Metrics {
                     _ => {}
                 }
             }
-            Measurement::Overloaded => count(&self.refusals, "overloaded"),
+            Measurement::Overloaded => _ = count(&self.refusals, "overloaded"),
             Measurement::ExchangeFailed(error) => {
                 if let ExchangeError::Storage(error) = error {
                     tracing::error!(%error, "cannot read a repository");
@@ -103,7 +103,12 @@ impl Metrics {
                 count(&self.refusals, label_refusal(error));
             }
             Measurement::ConnectionFailed(error) => {
-                count(&self.connection_errors, label_connection_error(error));
+                let reason = label_connection_error(error);
+                let error_count = count(&self.connection_errors, reason);
+                // Any key can cause them, so the log grows only logarithmically.
+                if reason == "protocol" && error_count.is_power_of_two() {
+                    tracing::info!(%error, error_count, "a connection failed");
+                }
             }
         }
     }
@@ -247,6 +252,7 @@ fn label_connection_error(error: &ConnectionError) -> &'static str {
         }
         ConnectionError::Silent { .. } | ConnectionError::Stalled { .. } => "timeout",
         ConnectionError::Storage(_) => "storage",
+        ConnectionError::UnauthorizedInput => "unauthorized_input",
         _ => "protocol",
     }
 }

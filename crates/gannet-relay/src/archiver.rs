@@ -326,7 +326,12 @@ impl Archiver {
             }
             !state.is_stopped && has_room()
         };
-        Ok(archive.seal(&*self.history, tips, can_merge, &should_continue)?)
+        Ok(archive.seal(
+            &self.history.clone_for_scan(),
+            tips,
+            can_merge,
+            &should_continue,
+        )?)
     }
 }
 

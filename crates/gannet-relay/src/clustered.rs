@@ -26,14 +26,15 @@ pub fn compute_copied_bytes(log_length: u64, free_bytes: u64) -> u64 {
 }
 
 /// A store, with a copy of its latest segments that is clustered by repository. The copy can be deleted at any time.
+#[derive(Clone)]
 pub struct ClusteredStore {
     pub store: Store,
     pub directory: PathBuf,
     secret: [u8; 32],
     cache_bytes: usize,
-    reader: RwLock<Option<Arc<ArchiveReader>>>,
+    reader: Arc<RwLock<Option<Arc<ArchiveReader>>>>,
     /// The last result of [`Self::find_starts`].
-    starts: Mutex<HashMap<RepositoryId, u64>>,
+    starts: Arc<Mutex<HashMap<RepositoryId, u64>>>,
 }
 
 impl ClusteredStore {
@@ -44,8 +45,16 @@ impl ClusteredStore {
             directory: data_directory.join(DIRECTORY_NAME),
             secret,
             cache_bytes,
-            reader: RwLock::default(),
-            starts: Mutex::default(),
+            reader: Arc::default(),
+            starts: Arc::default(),
+        }
+    }
+
+    /// Returns a handle that reads the log through [`Store::clone_for_scan`].
+    pub fn clone_for_scan(&self) -> Self {
+        Self {
+            store: self.store.clone_for_scan(),
+            ..self.clone()
         }
     }
 

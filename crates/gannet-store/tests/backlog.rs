@@ -122,6 +122,21 @@ fn index_lags_by_at_most_64_segments_and_is_complete_after_a_close() {
 }
 
 #[test]
+fn scan_returns_the_same_segments_and_leaves_the_cache_empty() {
+    let directory = tempdir().unwrap();
+    let id = create_repository(&Store::open(directory.path()).unwrap(), 1).repository;
+    let store = Store::open_exclusive(directory.path()).unwrap();
+    let scan = store.clone_for_scan();
+    let entries = scan.list_entries(&id, 0, 2).unwrap();
+    let segments = scan.read_segments(&id, &entries).unwrap();
+    assert_eq!(store.try_list_entries(&id, 0, 2), None);
+    assert_eq!(store.try_read_segments(&id, &entries), None);
+    assert_eq!(store.list_entries(&id, 0, 2).unwrap(), entries);
+    assert_eq!(store.read_segments(&id, &entries).unwrap(), segments);
+    assert_eq!(store.try_read_segments(&id, &entries), Some(segments));
+}
+
+#[test]
 fn follower_sees_each_acknowledged_commit_of_concurrent_writers() {
     let directory = tempdir().unwrap();
     let store = &Store::open_exclusive(directory.path()).unwrap();

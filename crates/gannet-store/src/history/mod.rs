@@ -81,6 +81,8 @@ pub struct Store {
     // Declared first: dropping the last handle waits for the queued batches.
     queue: Arc<WriteQueue>,
     shared: Arc<Shared>,
+    /// Whether reads add their rows and segments to the cache of an exclusive store.
+    fills_cache: bool,
 }
 
 /// Keeps a listener of [`Store::subscribe`] registered until it is dropped.
@@ -198,6 +200,14 @@ impl Store {
         listeners.push(Arc::downgrade(&listener));
         Subscription {
             _listener: listener,
+        }
+    }
+
+    /// Returns a handle whose reads leave the cache as it is, for a pass over whole histories.
+    pub fn clone_for_scan(&self) -> Self {
+        Self {
+            fills_cache: false,
+            ..self.clone()
         }
     }
 
@@ -385,6 +395,7 @@ impl Store {
             listeners: Mutex::default(),
         });
         Ok(Self {
+            fills_cache: true,
             queue: Arc::new(WriteQueue::new(shared.clone())),
             shared,
         })
@@ -457,7 +468,10 @@ impl SegmentSource for Store {
             let ranges = cache.list_ranges(repository, last.position, PREFETCH_BYTES);
             log::prefetch_records(&shared.log, &ranges);
         }
-        segments.extend(shared.cache_records(repository, entries, records));
+        match self.fills_cache {
+            true => segments.extend(shared.cache_records(repository, entries, records)),
+            false => segments.extend(records.into_iter().map(|record| record.segment)),
+        }
         Ok(segments)
     }
 }
@@ -516,7 +530,7 @@ impl History for Store {
         limit: usize,
     ) -> Result<Vec<SegmentEntry>, StorageError> {
         let rows = self.read_repository(repository, |view| view.list_rows(after, limit))?;
-        if let Some(cache) = &self.shared.segments {
+        if let Some(cache) = (self.shared.segments.as_ref()).filter(|_| self.fills_cache) {
             (rows.iter()).for_each(|row| cache.insert_row(repository, row.clone()));
         }
         Ok(rows.into_iter().map(|row| row.entry).collect())

@@ -49,7 +49,7 @@ every neighbour: at 14 daemons the local network carried about 4 times the neede
 
 | Build | Worst s | Device CPU s |
 |---|---|---|
-| f79097c, first and second session | 16.4, 16.5, 12.0; 14.3, 14.8, 13.9 | 91, 113, 38; 90, 71, 67 |
+| f79097c, first and second series | 16.4, 16.5, 12.0; 14.3, 14.8, 13.9 | 91, 113, 38; 90, 71, 67 |
 | The changes above without the announcement and the hints, and a follower waits for a new neighbour's statement | 16.4, 20.5, 15.3 | 100, 143, 66 |
 | **All, and local exchanges wait 100 ms after the latest new neighbour and 40 ms after the join** | 12.5, 13.9, 11.9 | 43, 58, 34 |
 

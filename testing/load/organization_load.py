@@ -138,7 +138,7 @@ for name in people:
     )
     links.update(alice.import_rows([f"{name},,,,birds;seals,writer"], expected=None))
 warnings = "".join(admin.sync_all().stderr.decode() for admin in admins * 2).splitlines()
-# No sync grants the further repositories of an invitation whose use it admits: docs/organizations.md#the-csv-file.
+# No sync grants the further repositories of an invitation whose use it admits: docs/specification/membership.md#imports.
 late_names = [
     name for name in people if any(people[name].key[:12] in line and "used its invitation concurrently" in line for line in warnings)
 ]

@@ -2,7 +2,7 @@
 //!
 //! A *chunk* is a run of one repository's segments, in admission order. New chunks of all repositories share
 //! a *recent* pack, so a round of sealing costs one upload. Once the recent packs are large, their chunks
-//! move into the packs of 256 *shards*. See `docs/object-storage.md`.
+//! move into the packs of 256 *shards*. See `docs/specification/bucket.md`.
 
 mod chunk;
 #[cfg(fuzzing)]

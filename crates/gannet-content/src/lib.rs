@@ -1,4 +1,4 @@
-//! File content as encrypted, content-addressed blocks. `docs/files.md` specifies the format.
+//! File content as encrypted, content-addressed blocks. `docs/specification/content.md` specifies the format.
 //!
 //! A file is cut into chunks, each chunk becomes a data block, and manifests join the blocks into
 //! a tree. An edited file is a delta block on top of its previous version. Each block has its own

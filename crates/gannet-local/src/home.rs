@@ -1,4 +1,4 @@
-//! The files of a device's home. `docs/library.md` lists them.
+//! The files of a device's home. `docs/specification/device.md` lists them.
 
 use std::{
     fs::File,

@@ -1,4 +1,4 @@
-//! The extension kinds that this build knows. `docs/compatibility.md` has the rules for adding one.
+//! The extension kinds that this build knows. `docs/specification/extensions.md` has the rules for adding one.
 
 use gannet_core::{
     ADOPTION, Body, COUNTERSIGNATURE, COURIER_CONSENT, CUTOFF_SCOPE, ExtensionKind,

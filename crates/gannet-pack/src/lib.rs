@@ -1,6 +1,6 @@
 //! Sealed packs: immutable objects with an authenticated index, and the catalog that lists them.
 //!
-//! Every call blocks. `docs/object-storage.md` specifies the formats.
+//! Every call blocks. `docs/specification/bucket.md` specifies the formats.
 
 mod authentication;
 mod catalog;

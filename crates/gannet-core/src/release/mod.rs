@@ -1,4 +1,4 @@
-//! Releases: an admin's signed statements that versions may be erased. `docs/purge.md` has the threat model.
+//! Releases: an admin's signed statements that versions may be erased. `docs/specification/releases.md` has the threat model.
 
 mod coverage;
 

@@ -1,5 +1,5 @@
 //! The rules of purge and retention that need the content key: which versions may be released,
-//! approved and erased. `docs/purge.md` has the threat model.
+//! approved and erased. `docs/specification/releases.md` has the threat model.
 
 mod collector;
 mod replacement;

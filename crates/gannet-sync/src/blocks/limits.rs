@@ -1,4 +1,4 @@
-//! The bounds of block transfer. `docs/limits.md` lists them.
+//! The bounds of block transfer. `docs/specification/limits.md` lists them.
 
 use std::time::Duration;
 

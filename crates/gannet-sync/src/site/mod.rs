@@ -5,7 +5,7 @@
 //! Devices on one local network form a *site*. Of those that have a repository, one is its *leader*, also while
 //! the uplink is down. It exchanges the repository with every neighbor and with the relay. The other devices are *followers*:
 //! they ask the relay only what it holds. A neighbor's statement can delay a transfer, for a bounded
-//! time, and has no other effect. `docs/sites.md` has the protocol.
+//! time, and has no other effect. `docs/specification/sites.md` has the protocol.
 //!
 //! Time is passed in as the duration since any fixed instant.
 

@@ -255,10 +255,9 @@ impl Race {
                 self.start_stream(answer);
             }
             Route::Tcp if self.prober.get_udp_route().is_some() && !self.plan.prefers_tcp => {
-                self.waiting_tcp = Some((
-                    Instant::now() + answer.round_trip / PROBE_GRACE_DIVISOR,
-                    answer,
-                ));
+                let syn_wait = answer.estimate_syn_wait(self.plan.server.get_round_trip());
+                let grace_period = (answer.round_trip - syn_wait) / PROBE_GRACE_DIVISOR;
+                self.waiting_tcp = Some((Instant::now() + grace_period, answer));
                 self.extend_tcp_wait();
             }
             Route::Tcp | Route::Https(_) => self.start_stream(answer),

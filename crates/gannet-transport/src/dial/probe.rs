@@ -78,19 +78,13 @@ pub(super) async fn run_probe(
         Route::Tcp => Some(dial_port(&server, server.url.port, &excluded).await?),
         Route::Https(port) => Some(dial_https_port(&server, port, &excluded).await?),
     };
-    let answer = Answer {
+    Ok(Answer {
         route,
         probe_time,
         round_trip: probe_time.elapsed(),
         stream,
         udp_path,
-    };
-    // Linux starts with a window of one segment after a second retransmission of the SYN.
-    if route == Route::Tcp && answer.estimate_syn_wait(server.get_round_trip()).as_secs() >= 2 {
-        drop(answer);
-        return Box::pin(run_probe(server, route, excluded)).await;
-    }
-    Ok(answer)
+    })
 }
 
 async fn dial_https_port(

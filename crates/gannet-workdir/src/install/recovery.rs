@@ -119,9 +119,7 @@ impl Installer<'_> {
             (Vec::new(), entries.iter().position(is_withdrawn));
         for (index, entry) in entries.iter().enumerate() {
             // Asked first, since SQLite's reads change the access time.
-            let is_unread = entry.is_in_place
-                && (fs::symlink_metadata(self.workdir.root_path.join(&*entry.path)))
-                    .is_ok_and(|metadata| is_unread_since_write(&metadata));
+            let is_unread = entry.is_in_place && self.is_database_unread(&entry.path);
             let is_done = withdrawn_index != Some(index)
                 && self.has_taken_effect(entry, slot_state, destinations)?;
             outcomes.push(is_done.then(|| {
@@ -296,6 +294,14 @@ impl Installer<'_> {
             .staging
             .rename_to_private(&name, &self.staging, staged_name))
         .map_err(describe_error())
+    }
+
+    /// Returns whether the database `path` has no read after its last write, or still has a write-ahead log.
+    /// The update's own connection reads both files before its checkpoint, but an application's last close removes the log.
+    fn is_database_unread(&self, path: &TreePath) -> bool {
+        let read_metadata = |name: &str| fs::symlink_metadata(self.workdir.root_path.join(name));
+        read_metadata(path).is_ok_and(|metadata| is_unread_since_write(&metadata))
+            || read_metadata(&format!("{path}-wal")).is_ok_and(|metadata| metadata.len() > 0)
     }
 
     /// Completes the committed update of a database that no program has read since, and returns its record.

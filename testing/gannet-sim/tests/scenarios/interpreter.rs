@@ -262,6 +262,18 @@ impl Run {
 fn run_user_action(directory: &UserDirectory, action: &str) -> Result {
     let mut words = action.splitn(3, ' ');
     let [verb, path, argument] = [(); 3].map(|()| words.next().unwrap_or_default());
+    let find_conflict_id =
+        |path: String| Some(path.split_once(CONFLICT_MARKER)?.1[..CONFLICT_ID_LENGTH].to_owned());
+    let path = &match path.contains("ID") {
+        true => {
+            let id = directory
+                .list_files()
+                .into_iter()
+                .find_map(find_conflict_id);
+            path.replace("ID", &id.ok_or("no conflict copy")?)
+        }
+        false => path.to_owned(),
+    };
     match verb {
         "write" | "replace" => {
             directory.save_file(path, &parse_content(argument), verb == "write")?

@@ -1,4 +1,4 @@
-# saves9-7: A stale save drops an update that was renamed over an existing file (partly open)
+# saves9-7: A stale save drops an update that was renamed over an existing file
 
 **Found by** the independent tester of change 580e4489.
 
@@ -10,6 +10,6 @@
 
 **Cost** A checkout that removes a table reads the updated files with its stem or extension once more.
 
-**Still open** The two are not paired if the update waits for its content until a later checkout.
+**Later** The [unknown base](../unread-updates.md) replaced that pairing, and also covers an update that waits for its content (`--fetched-later`).
 
 **Test** `crates/gannet-cli/tests/regressions/saves/stale_save_after_edited_rename_over_file_drops_update.py`

@@ -8,4 +8,6 @@
 
 **Fix** A checkout notes which of the databases that it removes are unread before it inspects them (`list_unread_databases`), and the removed record gets its flag from that. The note is not durable: after a removal that was killed, or blocked after SQLite's read, the update counts as read, and a save over it gets the notice.
 
+**Still open** (`--killed`). Restoring the mark after each of SQLite's reads leaves the same window before the rename. A durable marker would outlast a blocked removal, and then claim that a file which was read later is unread.
+
 **Test** `crates/gannet-cli/tests/regressions/custody/evicted_database_loses_unread_proof.py`

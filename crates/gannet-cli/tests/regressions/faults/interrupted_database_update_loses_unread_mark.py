@@ -41,7 +41,9 @@ def main():
     traced_path, call = (path, "pwrite64") if IS_WAL else (author.directory / ".gannet/staging", "/^rename")
     tracer = ["strace", "-f", "-o", "/dev/null", "-P", traced_path, "-e", f"inject={call}:signal=KILL"]
     author.run("sync", prefix=[] if IS_CONTROL else tracer, expected=(0,) if IS_CONTROL else (-9,))
-    with open(f"{path}-wal" if IS_WAL and not IS_CONTROL else path, "rb", opener=lambda name, flags: os.open(name, flags | os.O_NOATIME)) as file:
+    with open(
+        f"{path}-wal" if IS_WAL and not IS_CONTROL else path, "rb", opener=lambda name, flags: os.open(name, flags | os.O_NOATIME)
+    ) as file:
         require_set_up(b"north cliff" in file.read(), "the kill preceded the update")
     if IS_READ:
         # File times advance in clock ticks of up to 10 ms.

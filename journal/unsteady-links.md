@@ -1,0 +1,85 @@
+# Stalls on links that come and go
+
+**Problem.** A daemon behind tinyproxy had once not finished in windows of 4 to 8 s. In [the main job with gaps of 5 to 8 s](field-season-after-third-changes.md), one Wi-Fi sync took 24 floors and one hut's did not finish.
+The Wi-Fi and hut groups alone, with the same seed, showed 18 and 10.6 floors for one device, and 7.5 for a hut. `workloads/unsteady-links.toml` showed the rest. Packet captures and a trace of the controller gave two causes.
+
+## A stream missed a short outage
+
+A connection that outlasts an outage waits for the kernel's retransmission timer, which has backed off to about the outage's length and can miss the next window too. The dialer therefore replaces it when a probe is lost.
+During an upload it often sent no probe in time:
+
+| Case | Why no probe was lost | Change |
+|---|---|---|
+| A probe was answered just before the outage, and the writer was blocked | The next silence was examined only when a keepalive was due, after 10 s. The link had returned by then | The bytes that moved are carried across probes |
+| A proxy had buffered the whole upload | The relay's progress reports are as small as keepalives, so the connection looked idle | After an upload, each 1.5 s of silence is probed, until a silence is almost as long as an idle one |
+| The answer was to a late retransmission of the SYN | Those drift from whole seconds, so it could pass for a queued answer. This case is from reading the code | One further probe decides |
+| The opposite: a direct upload probed more than once a second, and any lost SYN could replace it | The relay says little while it receives | TCP's acknowledgements count as answers |
+
+Work time in floors, as p50, p90 and worst of about 80 syncs, with seed 2, 200 s and 0.3 photographs per gap. Each is one run on a loaded machine.
+
+| Windows of 4 to 8 s | Before | With the first three changes, and acknowledgements against a verdict | Acknowledgements also postpone a probe |
+|---|---|---|---|
+| TCP | 1.80, 7.22, 22.7 | 1.78, 2.76, 3.7 | 1.66, 2.64, 5.0 |
+| tinyproxy | 2.02, 3.03, 9.1 | 2.03, 2.60, 7.3 | 2.01, 2.46, 2.9 |
+
+The last change does not apply to a proxy, so the difference in that row is the spread of the runs. The changes were not measured apart. With 8% of loss the worst syncs were 4.5 and 18 floors before and 10 and 9.7 after, which shows no gain.
+
+The slow Wi-Fi device was on TCP, which had won its first race. With these changes the worst Wi-Fi sync of that seed took 3.5 floors.
+
+**Wrong guess.** I took the transfer through the proxy for one without progress. It progresses, but a window of 6 s loses 2.5 s or more: the wait for a probe, then round trips for TCP, TLS, the upgrade and the offer, then slow start.
+A transfer of 1.8 MB with no saves beside it took 2.93 floors up before and 2.84 after, and all 24 finished. The earlier "unfinished" was also measured before silent transfers were probed at all.
+
+## A relay kept an untested rate
+
+On Certus the first 13 kB arrived in pairs that each shared a time slot, so the estimate was 54 MB/s on a link of 88 kB/s, and the rate jumped to its limit. Small messages then confirmed that rate, and nothing lowers the rate of a flow
+that has little to send. The next download put 525 kB in flight, although the estimate had fallen to 102 kB/s. In the slow hut's sync the round trip reached 13 s.
+
+The rate is now at most twice the larger of the estimate and the delivery rate. In virtual time, upload:
+
+| | Before | **Twice the estimate** | Rejected: an interval's delivery rate is at most its sending rate |
+|---|---|---|---|
+| `wifi_jitter`: floors; queue in round trips | 1.080; 1.90 | 1.109; 1.09 | 1.115; 0.97 |
+| `certus`: the same | 1.102; 0.83 | 1.114; 0.79 | 1.157; 0.74 |
+| Wi-Fi, seconds from an outage's end until a save behind a transfer arrives, p99 | 3.99 | 3.55 | 4.79 |
+
+Reconnects did not change. The bound acts only once the estimate has fallen. If a download starts before that, one round trip still leaves at the limit of 640 KiB, which is 7 s of Certus. A remembered capacity prevents that, except after an outage or a pause within a connection.
+
+## False trials of TCP
+
+The test for a shaper also fired on Wi-Fi, where jitter compresses the first pairs as a time slot does. Each option was run against 144 shapers of UDP, with buckets of 4, 8, 16 and 64 kB. False trials are the share of 60 or 100 long transfers.
+
+| Option | Shapers detected, of 36 each | False: Wi-Fi | Certus |
+|---|---|---|---|
+| Before: 60% of tight pairs rule out a shaper | 35, 33, 33, 28 | 11% to 22% | 3% to 8% |
+| The reference needs 8 pairs | 3, 22, 28, 28 | 5% to 7% | 2% to 3% |
+| 30% | 34, 32, 31, 15 | 0% | 0% |
+| 30%, but 60% after a burst of 16 pairs | 34, 32, 32, 28, and an existing test's shaper is missed | 1% to 3% | 0% to 2% |
+| **40%, but 60% after such a burst** | 35, 33, 33, 28 | 4% to 7% | 0% to 2% |
+
+The second row passed every test, and I nearly kept it. Only this sweep showed its cost, so the sweep is now a test. On other seeds Wi-Fi went from 18% to 10%, and `cell_jitter` stays at 5% to 6%.
+A missed shaper costs several times the transfer, and a false trial at most a third of one, after which trials are eight times rarer for a day.
+
+## Windows of 5 to 15 s over TCP on VSAT
+
+`sync --wait`, upload, six seeds. A run's time jumps by a gap of 10 to 30 s when it needs one more window.
+
+| Build | Floors |
+|---|---|
+| Before | 1.73, 1.55, unfinished after 200 s, 1.73, 1.62, 1.59 |
+| The changes above | 1.71, 1.53, 1.39, 1.70, 1.64, 1.56 |
+| TCP's wait for UDP leaves out the SYN's retransmissions, which had added up to 0.2 s | 1.72, 1.53, 1.63, 1.67, 1.62, 1.56 |
+| Rejected: dial again after two retransmissions of the SYN, since Linux then starts with one segment | 1.73, 1.13, 1.39, 1.70, 1.63, 1.56 |
+| UDP, three seeds | 1.40, 1.08, 1.36 |
+
+The rejected change is in the commit "Try dialling again after a SYN was retransmitted twice". In windows of 4 to 8 s it took the mean of 12 transfers from 1.69 to 1.64 floors, and on a narrow link it would add a SYN to the queue.
+
+By count, a mean window of 10 s loses 0.5 s to the probe, 1.8 s to three round trips and 0.3 s of data in flight at its end. With headers that is 1.42 floors before slow start, so the goal of 1.3 needs a round trip less than TCP permits.
+
+## A lost probe
+
+It still costs one interval: 1.25 s, or less with [credit](probe-credit.md). With 1% of loss each way that is 2% of the reconnects, so it decides p99. Nothing was changed.
+
+| Option | Why not |
+|---|---|
+| Probes in pairs | Within 3 MB a day the interval doubles. That adds 0.6 s to every wait and removes 1.25 s from 2% of them. Work time starts at the first packet, so it would show only the gain |
+| The relay answers twice | It covers half of the losses. Receive offload can merge two equal datagrams, and 0.4.0 would then discard their token |

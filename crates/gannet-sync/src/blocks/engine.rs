@@ -340,8 +340,8 @@ impl Engine {
         hashed: Option<HashedBlock>,
     ) -> Result<(), LinkError> {
         let mut result = Ok(());
+        self.note_activity(id);
         self.update_link(id, |link, shared| {
-            link.active_at = shared.scheduler.now;
             link.settle_balances(&shared.scheduler);
             link.received_balance
                 .count_message(&message, link.active_at);
@@ -384,10 +384,12 @@ impl Engine {
                 .or_else(|| self.poll_offer(id))
                 .or_else(|| self.links.get_mut(&id)?.poll_data());
         }
-        self.update_link(id, |link, shared| {
+        if message.is_some() {
+            self.note_activity(id);
+        }
+        self.update_link(id, |link, _| {
             if let Some(message) = &message {
                 link.sent_balance.count_message(message);
-                link.active_at = shared.scheduler.now;
             }
         });
         if let Some(Message::Data { piece, .. } | Message::StreamData { piece }) = &message {
@@ -665,6 +667,24 @@ impl Engine {
         let expiry_time = (self.shared.scheduler.now).saturating_sub(UPLOAD_FAILOVER_TIMEOUT);
         if let Some(link) = self.links.get_mut(&id) {
             link.active_at = link.active_at.min(expiry_time);
+        }
+    }
+
+    /// Records a message on a link. A relay that was inactive loses the offers that have failed over to another,
+    /// since both would otherwise fetch them.
+    fn note_activity(&mut self, id: LinkId) {
+        let now = self.shared.scheduler.now;
+        let Some(link) = self.links.get_mut(&id) else {
+            return;
+        };
+        let previous_time = std::mem::replace(&mut link.active_at, now);
+        if self.shared.mode == PartyKind::Device
+            && link.kind == LinkKind::Relay
+            && now >= previous_time + UPLOAD_FAILOVER_TIMEOUT
+        {
+            let mut offerer = std::mem::take(&mut link.offerer);
+            offerer.withdraw_offers(|repository, root| self.is_offered_to_relay(repository, root));
+            self.update_link(id, |link, _| link.offerer = offerer);
         }
     }
 

@@ -8,6 +8,7 @@ mod checker;
 mod classes;
 mod custody;
 mod fetching;
+mod mirrors;
 mod random;
 mod short_offers;
 mod streams;

@@ -172,3 +172,53 @@ fn measure_upload_failover() {
         println!("rtt_ms={rtt_ms} outage_ms={outage_ms:?} failover_s={seconds:?}");
     }
 }
+
+/// Three neighbors have the same photographs when their link returns, and it is cut once more during the upload.
+#[test]
+#[ignore = "a measurement in real time"]
+fn measure_upload_of_a_site_to_a_mirrored_pair() {
+    const FILE_BYTES: usize = 2_000_000;
+    const PATHS: [&str; 3] = ["a.jpg", "b.jpg", "c.jpg"];
+    let site = Site::start(create_link(600, [2000; 2]), &[]).unwrap();
+    let (_mirror, mirror_url) = start_mirror(&site);
+    let author = site.create_device("author", site.relay_ip);
+    let neighbors = ["first", "second"].map(|name| site.environment.create_device(name));
+    neighbors
+        .iter()
+        .for_each(|device| author.add_member(device, "writer"));
+    let reader = idle::add_colleague(&site, &author);
+    let remotes = author.run_json(&["remote", "list"]);
+    let relay_url = remotes["remotes"][0]["url"].as_str().unwrap();
+    author.run_ok(&["remote", "add", &mirror_url]);
+    author.run_ok(&["sync"]);
+    for device in &neighbors {
+        device.run_ok(&["clone", relay_url, "."]);
+        device.run_ok(&["remote", "add", &mirror_url]);
+        device.run_ok(&["sync"]);
+    }
+    site.emulator.set_online(site.link, false);
+    for (seed, path) in (0..).zip(PATHS) {
+        author.write_file(path, generate_bytes(seed, FILE_BYTES));
+    }
+    author.commit();
+    let devices = [&author, &neighbors[0], &neighbors[1]];
+    let _daemons = devices.map(|device| device.start_daemon(&["--listen", "0.0.0.0:0"]));
+    let has_files = |device: &Device| PATHS.iter().all(|path| device.read_file(path).is_some());
+    wait_until("the neighbors have the files", || {
+        neighbors.iter().all(has_files)
+    });
+    let _reader_daemon = reader.start_daemon(&["--no-discovery"]);
+    let (initial, start_time) = (site.get_counters(), std::time::Instant::now());
+    for (is_online, seconds) in [(true, 12), (false, 13), (true, 0)] {
+        site.emulator.set_online(site.link, is_online);
+        std::thread::sleep(Duration::from_secs(seconds));
+    }
+    wait_until("the reader has the files", || has_files(&reader));
+    assert!(reader.read_files() == author.read_files());
+    let wire_bytes = site.get_counters().upload.wire_bytes - initial.upload.wire_bytes;
+    let ratio = wire_bytes as f64 / (PATHS.len() * FILE_BYTES) as f64;
+    println!(
+        "wire_bytes_per_byte={ratio:.2} seconds={:.0}",
+        start_time.elapsed().as_secs_f64()
+    );
+}

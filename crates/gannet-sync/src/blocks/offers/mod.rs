@@ -395,16 +395,44 @@ impl Offerer {
             };
         }
         for (class, roots) in changes {
-            let messages = roots
-                .chunks(MAX_MESSAGE_ENTRIES)
-                .map(|roots| Message::Reclassify {
-                    repository,
-                    roots: roots.to_vec(),
-                    class,
-                });
-            self.unsent_reclassifications.extend(messages);
+            self.queue_reclassification(repository, &roots, class);
         }
         Ok(())
+    }
+
+    /// Withdraws the unanswered offers above class 0 that `is_selected` accepts. Their refusal queues them again.
+    pub fn withdraw_offers(&mut self, is_selected: impl Fn(RepositoryId, BlockId) -> bool) {
+        let mut withdrawn = BTreeMap::<_, Vec<_>>::new();
+        for (repository, Offer { id, class, .. }) in Vec::from_iter(self.outstanding.iter()) {
+            let key = (repository, id);
+            if !self.ignores_classes
+                && class != Some(TransferClass::Edit)
+                && !self.outstanding.is_withdrawn(&key)
+                && is_selected(repository, id)
+            {
+                // It stays withdrawn when it gets its class back.
+                self.outstanding.set_class(&key, None);
+                self.outstanding.set_class(&key, class);
+                withdrawn.entry(repository).or_default().push(id);
+            }
+        }
+        for (repository, roots) in withdrawn {
+            self.queue_reclassification(repository, &roots, None);
+        }
+    }
+
+    fn queue_reclassification(
+        &mut self,
+        repository: RepositoryId,
+        roots: &[BlockId],
+        class: Option<TransferClass>,
+    ) {
+        let messages = (roots.chunks(MAX_MESSAGE_ENTRIES)).map(|roots| Message::Reclassify {
+            repository,
+            roots: roots.to_vec(),
+            class,
+        });
+        self.unsent_reclassifications.extend(messages);
     }
 
     fn may_offer(&self, offer: &Offer) -> bool {

@@ -81,6 +81,15 @@ impl Scheduler {
         });
     }
 
+    /// Cancels the requests to devices for a root that a mirror has started to receive too, as from another device
+    /// of their site. Both relays have requested its blocks in order, and with a partial holder they choose at random.
+    fn reshuffle_uploads(&mut self, index: RootIndex) {
+        let links = self.roots[&index].holders.iter().map(|holder| holder.link);
+        for link in Vec::from_iter(links.filter(|link| self.is_upload(*link))) {
+            self.release_root_flights(link, index);
+        }
+    }
+
     /// Cancels the requests for a root on each link whose peer has offered it on a newer one.
     fn release_replaced_links(&mut self, index: RootIndex) {
         let root = &self.roots[&index];
@@ -290,15 +299,27 @@ impl Scheduler {
         {
             return false;
         }
-        // A relay takes a root from its mirror rather than over a device's uplink.
-        self.mode == PartyKind::Device
-            || source.is_relay
-            || !root.holders.iter().any(|holder| {
-                let other = &self.sources[&holder.link];
-                other.is_relay
-                    && matches!(holder.state, HolderState::Unknown | HolderState::Complete)
-                    && other.is_healthy(self.now)
-            })
+        !(self.iter_preferred_mirrors(root, link))
+            .any(|holder| matches!(holder.state, HolderState::Unknown | HolderState::Complete))
+    }
+
+    /// Iterates over the holders of `root` that are preferred to `link`. A relay takes a block from a healthy
+    /// mirror rather than over a device's uplink, however busy that mirror is.
+    pub(super) fn iter_preferred_mirrors<'a>(
+        &'a self,
+        root: &'a Root,
+        link: LinkId,
+    ) -> impl Iterator<Item = &'a Holder> {
+        let is_upload = self.is_upload(link);
+        root.holders.iter().filter(move |holder| {
+            let other = &self.sources[&holder.link];
+            is_upload && other.is_relay && other.is_healthy(self.now)
+        })
+    }
+
+    /// Returns whether this is a relay, and `link` leads to a device.
+    pub(super) fn is_upload(&self, link: LinkId) -> bool {
+        self.mode == PartyKind::Relay && !self.sources[&link].is_relay
     }
 
     /// Returns whether a root still needs `link` to stay connected.
@@ -329,10 +350,7 @@ impl Scheduler {
 
     /// Returns whether `link` has left a relay with many roots that it offered and did not deliver.
     fn is_over_share(&self, link: LinkId) -> bool {
-        let source = &self.sources[&link];
-        self.mode == PartyKind::Relay
-            && !source.is_relay
-            && source.roots.len() >= MAX_OUTSTANDING_OFFERS
+        self.is_upload(link) && self.sources[&link].roots.len() >= MAX_OUTSTANDING_OFFERS
     }
 
     pub(super) fn get_holder(&mut self, link: LinkId, index: RootIndex) -> &mut Holder {
@@ -414,7 +432,13 @@ impl Scheduler {
                 holder.set_state(HolderState::Complete);
                 self.note_known_holder(index, self.sources[&link].peer);
             }
-            (true, Holding::Present) => self.query_missing_blocks(link, index),
+            (true, Holding::Present) => {
+                let has_started = holder.state == HolderState::Absent;
+                self.query_missing_blocks(link, index);
+                if has_started && self.sources[&link].is_relay {
+                    self.reshuffle_uploads(index);
+                }
+            }
             (true, Holding::Absent) => {
                 holder.set_state(HolderState::Absent);
                 self.return_permit(link, index);

@@ -252,7 +252,20 @@ impl Scheduler {
                 scheduler.list_alternatives(link, key).next().is_some()
             });
         } else {
+            self.release_mirrored_flights(link);
             self.reassign_slow_flights(link);
+        }
+    }
+
+    /// Cancels the requests to a device for blocks that a mirror has reported since, or can supply again.
+    fn release_mirrored_flights(&mut self, link: LinkId) {
+        if self.is_upload(link) {
+            self.release_flights(link, |scheduler, key| {
+                scheduler.blocks[key].waiters.iter().any(|(index, _)| {
+                    (scheduler.iter_preferred_mirrors(&scheduler.roots[index], link))
+                        .any(|holder| holder.has_block(&key.1))
+                })
+            });
         }
     }
 
@@ -413,6 +426,8 @@ impl Scheduler {
 
     /// Takes the rarest unassigned block of a root that `link` holds.
     fn take_candidate(&mut self, link: LinkId, index: RootIndex) -> Option<BlockId> {
+        let awaits_mirror = (self.iter_preferred_mirrors(self.roots.get(&index)?, link))
+            .any(|holder| !holder.blocks.is_empty());
         let root = self.roots.get_mut(&index)?;
         let repository = root.repository;
         let is_free = |id: &BlockId| {
@@ -466,6 +481,9 @@ impl Scheduler {
                 Some(id) => return Some(id),
                 None => {}
             }
+        }
+        if awaits_mirror {
+            return None;
         }
         std::iter::from_fn(|| root.common.pop_front()).find(is_free)
     }

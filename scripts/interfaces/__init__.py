@@ -1,0 +1,1 @@
+"""The cases and the harness of measure-interfaces.py."""

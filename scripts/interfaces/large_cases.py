@@ -33,9 +33,8 @@ def measure_first_transfer(relay: Relay, author: Device, receiver: Device) -> No
     """Commits the files in the directory of `author`, pushes them, and clones them."""
     url = author.create_repository(relay, [receiver])
     author.run_command("commit", step="commit")
-    with relay.measure_usage("relay_upload"):
+    with relay.measure_usage("relay"):
         author.run_command("sync", step="push")
-    with relay.measure_usage("relay_download"):
         receiver.clone_repository(url, step="clone")
 
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use gannet_content::{Digest, read_blocks};
 use gannet_core::{BlockId, RepositoryId};
-use gannet_local::{LocalRepository, Tree};
+use gannet_local::{LocalRepository, MAX_UNSTORED_VISIT_COUNT, Tree};
 use gannet_model::{BlockContent, ContentRef, TreePath};
 use gannet_platform::vfs::File;
 
@@ -16,8 +16,6 @@ use crate::{FileManager, Result};
 
 /// A smaller file is fetched, since it usually arrives in a stream before it is wanted.
 const MIN_REBUILT_BYTES: u64 = 16 * 1024;
-/// The indexed position is stored without a new file only after this many segments.
-const MAX_UNINDEXED_SEGMENTS: u64 = 64;
 
 /// A version that may be on this device.
 struct Source {
@@ -59,14 +57,15 @@ impl FileManager<'_> {
         let start = Some(store.get_digest_position(&id)?)
             .filter(|start| *start <= end)
             .unwrap_or(0);
-        let mut files = Vec::new();
+        let (mut files, mut visit_count) = (Vec::new(), tree.count_pages_after(start)?);
         for entry in tree.iter_block_files_after(start)? {
             let entry = entry?;
+            visit_count += 1;
             if entry.size >= MIN_REBUILT_BYTES && entry.position > start {
                 files.push((*entry.content.get_digest(), entry.position));
             }
         }
-        if !files.is_empty() || end - start > MAX_UNINDEXED_SEGMENTS {
+        if !files.is_empty() || (start < end && visit_count > MAX_UNSTORED_VISIT_COUNT) {
             store.add_file_digests(&id, &files, end)?;
         }
         Ok(())

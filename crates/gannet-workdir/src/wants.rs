@@ -184,7 +184,7 @@ impl FileManager<'_> {
             changes.add_paths(tree.iter_conflict_copies()?.map(|copy| copy.path.clone()));
         }
         let mut sorter = FileSorter::new(self, &tree, (&selection, &priorities), workdir.as_ref())?;
-        let mut visit_count = 0;
+        let mut visit_count = changes.count_pages(&tree)?;
         for entry in tree.iter_block_files_in(&changes)? {
             sorter.add_file(entry?)?;
             visit_count += 1;

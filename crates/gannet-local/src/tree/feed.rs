@@ -13,10 +13,13 @@ use gannet_core::{
 use gannet_model::TreePath;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{FileEntry, Tree, TreeCursor, merge_sorted, pages::Filter};
+use super::{
+    FileEntry, Tree, TreeCursor, merge_sorted,
+    pages::{Filter, count_changed_pages},
+};
 use crate::{LocalRepository, Result};
 
-/// A consumer that has visited fewer files need not store its cursor, so that a small sync writes nothing.
+/// A consumer that has visited fewer files and index pages need not store its cursor, so that a small sync writes nothing.
 pub const MAX_UNSTORED_VISIT_COUNT: usize = 64;
 
 /// The tree that a consumer has seen. It is bound to the history's digest and to the generation of the index.
@@ -79,6 +82,11 @@ impl TreeChanges {
     /// Returns false if any path may differ, including one that the tree has never had. The consumer then discards what it knows.
     pub fn is_partial(&self) -> bool {
         self.is_partial
+    }
+
+    /// Returns [`Tree::count_pages_after`] for these changes.
+    pub fn count_pages(&self, tree: &Tree) -> Result<usize> {
+        tree.count_pages_after(self.position)
     }
 
     /// Adds `paths`.
@@ -186,6 +194,15 @@ impl Tree {
             },
         };
         Ok((changes, cursor))
+    }
+
+    /// Returns the number of index pages that a search for files in blocks above `position` reads, even if they have none.
+    /// From position 0 it reads only pages that have such a file.
+    pub fn count_pages_after(&self, position: u64) -> Result<usize> {
+        match self.get_connection().filter(|_| position > 0) {
+            Some(connection) => self.check(count_changed_pages(connection, position)),
+            None => Ok(0),
+        }
     }
 
     /// Returns the paths of `changes`, ascending.

@@ -208,6 +208,13 @@ pub(super) fn scan_states<'a>(
     }))
 }
 
+/// Returns the number of pages with a change above `position`, without reading them.
+pub(super) fn count_changed_pages(connection: &Connection, position: u64) -> Result<usize> {
+    let mut statement =
+        connection.prepare_cached("SELECT count(*) FROM pages WHERE changed_position > ?1")?;
+    Ok(statement.query_row([position as i64], |row| row.get::<_, u32>(0))? as usize)
+}
+
 /// Replaces stored states by those in `overlay` and then merges `delta`, rewriting each affected page once.
 pub(super) fn write_delta(
     connection: &Connection,

@@ -163,3 +163,34 @@ fn new_conflict_keeps_the_cursor() {
     );
     assert!(changes.is_partial());
 }
+
+#[test]
+fn cursors_advance_past_many_inline_files() {
+    let [source, target] = create_replicas();
+    let repository = target.get_repository();
+    let store = repository.get_device().get_block_store().unwrap();
+    let update_cursors = || {
+        source.commit();
+        target.pull_operations(&source);
+        repository.manage_files().compute_wants().unwrap();
+        target.pull_selected_content(&source, |_| true);
+        let wants = store.read_consumer(&repository.get_id(), gannet_store::Consumer::Wants);
+        let digest_position = store.get_digest_position(&repository.get_id()).unwrap();
+        (wants.unwrap().state.unwrap(), digest_position)
+    };
+    source.write_file("photo.jpg", generate_bytes(0, 20_000));
+    let (first_state, _) = update_cursors();
+    // These fill over `MAX_UNSTORED_VISIT_COUNT` index pages, and are too large to stay out of the index.
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    for index in 0..2000 {
+        source.write_file(
+            &format!("{index:04}{}", "x".repeat(200)),
+            rng.random::<[u8; 100]>(),
+        );
+    }
+    let cursors = update_cursors();
+    assert_ne!(cursors.0, first_state);
+    assert_eq!(cursors.1, repository.get_tree().unwrap().get_position());
+    source.write_file("note", "inline");
+    assert_eq!(update_cursors(), cursors, "a small change stores no cursor");
+}

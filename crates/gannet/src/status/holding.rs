@@ -195,8 +195,8 @@ impl Repository {
                 .unheld_depths
                 .insert(entry.position, entry.first_depth + held_count);
         }
+        let mut visit_count = changes.count_pages(tree)?;
         changes.add_paths_after(tree, position)?;
-        let mut visit_count = 0;
         // A view is held if all its members are. Those in blocks are among the block files.
         let mut files = (tree.iter_files_after(position)?)
             .flat_map(

@@ -9,6 +9,7 @@ import multiprocessing
 import os
 import random
 import shlex
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -132,6 +133,7 @@ def parse_arguments() -> argparse.Namespace:
         "--scale", type=float, default=1, help="multiplies the large inputs' sizes"
     )
     parser.add_argument("--directory", help="on the measured disk; needs 12 GB")
+    parser.add_argument("--keep-data", action="store_true", help="in --directory")
     parser.add_argument("--memory-directory", default="/dev/shm", help="needs 6 GB")
     parser.add_argument(
         "--library",
@@ -149,8 +151,11 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> int:
     arguments = parse_arguments()
-    with tempfile.TemporaryDirectory(dir=arguments.directory) as root:
-        futures = run_cases(arguments, Path(root).resolve())
+    with ExitStack() as stack:
+        root = Path(tempfile.mkdtemp(dir=arguments.directory)).resolve()
+        if not arguments.keep_data:
+            stack.callback(shutil.rmtree, root)
+        futures = run_cases(arguments, root)
     results = {}
     for name in filter(futures.__contains__, CASES):
         if error := futures[name].exception():

@@ -309,6 +309,7 @@ impl<'a> Committer<'a> {
                     &scan.candidates,
                 ),
                 removed_files: Default::default(),
+                has_removed_records: true,
                 inline_bytes: Default::default(),
             },
             options,
@@ -355,6 +356,7 @@ impl<'a> Committer<'a> {
     }
 
     fn add_candidates(&mut self, candidates: &[Candidate]) -> Result<()> {
+        self.examiner.has_removed_records = self.examiner.workdir.state.get_next_removal_id()? > 1;
         let examiner = &self.examiner;
         let jobs = candidates
             .iter()

@@ -265,7 +265,8 @@ fn list_parents(path: &str) -> impl Iterator<Item = &str> {
 }
 
 fn list_all_parents<'a>(paths: &[&'a TreePath]) -> BTreeSet<&'a str> {
-    paths.iter().flat_map(|path| list_parents(path)).collect()
+    let siblings = paths.chunk_by(|left, right| split_path(left).0 == split_path(right).0);
+    siblings.flat_map(|paths| list_parents(paths[0])).collect()
 }
 
 fn sync_file(file: &File, sync: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {

@@ -91,6 +91,8 @@ pub(super) struct Examiner<'a> {
     pub importer: OnceLock<Importer>,
     pub rename_sources: RenameSources,
     pub removed_files: RemovedFileCache,
+    /// Whether the state had any removed record before this batch. An import otherwise makes one query per file.
+    pub has_removed_records: bool,
     /// The content and modification time of each tracked file that is missing. A rename keeps both.
     pub missing_files: BTreeSet<(Digest, i64)>,
     /// The size of the small new files so far.
@@ -225,9 +227,11 @@ impl Examiner<'_> {
             return Ok(result);
         };
         let removed_record = match candidate.record {
-            Some(_) => None,
-            None => (self.workdir.state.get_removed_record(&candidate.path))
-                .map_err(WorkdirError::from)?,
+            None if self.has_removed_records => {
+                (self.workdir.state.get_removed_record(&candidate.path))
+                    .map_err(WorkdirError::from)?
+            }
+            _ => None,
         };
         let mut missing_sources =
             (self.missing_files).range((*digest, i64::MIN)..=(*digest, i64::MAX));

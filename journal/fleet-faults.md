@@ -24,5 +24,5 @@ One violation's text had been lost with its terminal.
 Neither cut met a save, so repeating one was run with entries that were added to the file. So was a lost operation, which `merge` reported.
 
 - The first attempt failed in the script: each machine's mount namespace kept the shut-down file system mounted.
-- **With a relay and a mirror, time shares can exceed 100%.** Offices showed 308% for `loss`. Work times do not use them. The cause was not examined.
+- **With a relay and a mirror, time shares can exceed 100%.** Offices showed 308% for `loss`. Work times do not use them. An outage counts as `loss` only when it ends, which moved time from before the window into it. The generator now takes that out.
 - A relay uploaded a prepared history of 950 MB in 18 s, with 6 CPU s: one shard after another. An empty one restored it in 6 s on 8 cores. That is 6 and 2 minutes at full size.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs the fault part of docs/fleet-benchmark.md on this machine, with each host in its own network namespace.
+# Runs the main job of docs/fleet-benchmark.md on this machine, with each host in its own network namespace.
 # Usage, as root: rehearse-fleet-faults.sh BINARY_DIRECTORY OUTPUT_DIRECTORY [--set KEY=VALUE]...
 # It needs SeaweedFS as `weed` or in GANNET_SEAWEEDFS, loop devices, 6 cores and 4 minutes.
 set -euo pipefail

@@ -17,14 +17,53 @@ use super::{BlockService, Shared, link::LinkState};
 const SMALL_SERVICE_BYTES: u64 = 256 * 1024;
 /// A link that has delivered less does not wait for the writer. One that waits is expected to deliver this much more than it has queued.
 const UNDELAYED_BYTES: usize = 64 * 1024;
+/// While fast links wait too, slow ones get one in so many permits. Each holds it tens of times as long.
+const SLOW_TURN_PERIOD: u64 = 8;
 
 pub(super) struct UploadTurns {
     /// The links that wait for the writer, each with the bytes that it is expected to deliver.
     congested: ServiceQueue<(oneshot::Sender<()>, usize)>,
     /// The engine's count of finished writes when those were last woken.
     write_count: u64,
-    /// The links that wait for a permit to request more.
-    unpermitted: ServiceQueue<LinkId>,
+    unpermitted: PermitQueue<LinkId>,
+}
+
+/// The links that wait for a permit to request more. In one queue, slow links would hold all permits,
+/// and a fast one would get a block each time that all of them had.
+struct PermitQueue<T> {
+    fast: ServiceQueue<T>,
+    slow: ServiceQueue<T>,
+    turn_count: u64,
+}
+
+impl<T> PermitQueue<T> {
+    fn new() -> Self {
+        Self {
+            fast: ServiceQueue::new(SMALL_SERVICE_BYTES),
+            slow: ServiceQueue::new(SMALL_SERVICE_BYTES),
+            turn_count: 0,
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.fast.is_empty() && self.slow.is_empty()
+    }
+
+    fn push(&mut self, service: &mut Service, id: T, is_slow: bool) {
+        match is_slow {
+            true => self.slow.push(service, Instant::now(), id),
+            false => self.fast.push(service, Instant::now(), id),
+        }
+    }
+
+    fn pop(&mut self) -> Option<T> {
+        let is_slow_turn = self.turn_count.is_multiple_of(SLOW_TURN_PERIOD);
+        let id = match is_slow_turn {
+            true => self.slow.pop().or_else(|| self.fast.pop()),
+            false => self.fast.pop().or_else(|| self.slow.pop()),
+        };
+        id.inspect(|_| self.turn_count += 1)
+    }
 }
 
 impl UploadTurns {
@@ -32,7 +71,7 @@ impl UploadTurns {
         Self {
             congested: ServiceQueue::new(SMALL_SERVICE_BYTES),
             write_count: 0,
-            unpermitted: ServiceQueue::new(SMALL_SERVICE_BYTES),
+            unpermitted: PermitQueue::new(),
         }
     }
 
@@ -44,12 +83,13 @@ impl UploadTurns {
         now: Duration,
     ) -> Option<Duration> {
         self.wake_congested_links(engine);
-        let budget = engine.get_request_budget();
-        for id in budget.take_waiting_sources() {
+        for id in engine.get_request_budget().take_waiting_sources() {
             if let Some(link) = links.get_mut(&id) {
-                self.unpermitted.push(&mut link.service, Instant::now(), id);
+                let is_slow = engine.is_slow_to_return_permit(id);
+                self.unpermitted.push(&mut link.service, id, is_slow);
             }
         }
+        let budget = engine.get_request_budget();
         while budget.has_room(now) {
             let id = self.unpermitted.pop()?;
             if let Some(link) = links.get_mut(&id) {
@@ -125,5 +165,29 @@ impl Shared {
             };
             has_turn = receiver.await.is_ok();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fast_link_precedes_earlier_slow_ones_and_does_not_starve_them() {
+        let mut queue = PermitQueue::new();
+        for _ in 0..100 {
+            queue.push(&mut create_service(), "slow", true);
+        }
+        let mut fast_service = create_service();
+        fast_service.amount = 1 << 30;
+        queue.push(&mut fast_service, "fast", false);
+        let mut slow_count = 0;
+        for _ in 0..10 * SLOW_TURN_PERIOD {
+            match queue.pop().unwrap() {
+                "fast" => queue.push(&mut fast_service, "fast", false),
+                _ => slow_count += 1,
+            }
+        }
+        assert_eq!(slow_count, 10);
     }
 }

@@ -451,6 +451,11 @@ impl Engine {
         self.links.contains_key(&id) && self.shared.scheduler.is_congested(id)
     }
 
+    /// Returns whether a permit of the [request budget](Self::get_request_budget) would be of use to others much later if `id` took it.
+    pub fn is_slow_to_return_permit(&self, id: LinkId) -> bool {
+        self.shared.scheduler.is_slow_to_return_permit(id)
+    }
+
     /// Returns whether everything received is durable, or has failed to be.
     pub fn is_flushed(&self) -> bool {
         self.shared.scheduler.writer.is_idle()

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use super::meter::MIN_WINDOW_BYTES;
+use super::{Scheduler, meter::MIN_WINDOW_BYTES};
 use crate::blocks::LinkId;
 
 /// What a permit is expected to request: one full block.
@@ -182,6 +182,14 @@ impl RequestBudget {
             false => self.sources.remove(&link),
         };
         self.totals = [0, 1].map(|index| self.totals[index] - previous.unwrap_or_default()[index]);
+    }
+}
+
+impl Scheduler {
+    /// Returns whether permits are short for their memory, and not for the rate, and `link` holds one for over a second.
+    pub fn is_slow_to_return_permit(&self, link: LinkId) -> bool {
+        let rate = (self.sources.get(&link)).and_then(|source| source.meter.get_rate());
+        !self.budget.has_rate() && rate.is_some_and(|rate| rate < PERMIT_BYTES)
     }
 }
 

@@ -8,3 +8,4 @@
   renaming over it leaves the window as it is, and shows an empty file. [Earlier measurements](../platforms.md#linux-without-an-exchange) cover the other sequences.
 - **Why it cannot be detected afterwards.** A save that is renamed into place after the last check and one that never happened leave the same directory, and the rename frees the save's only name.
 - **Test.** `crates/gannet-cli/tests/regressions/files/exfat_update_destroys_concurrent_save.py`, which is expected to fail.
+- **Also on FAT** before Linux 6.0, which has no exchange either. The simulation reports it as a lost record or a mixed set, after a user's save that directly precedes the `renameat` which follows a failed `linkat`.

@@ -6,3 +6,4 @@
 - **Fix.** It has happened if the recorded inode is in the slot and another one has the name.
 - **Limit.** FAT has no lasting inode numbers.
 - **Test.** `testing/gannet-sim/tests/scenarios/file_sets.txt`
+- **Later.** [The state of the whole set](../file-sets.md#recovery) decides this scenario too, so its planted fault was no longer caught, and was replaced. The rule stays for a single file, where no scenario tests it.

@@ -71,6 +71,11 @@ impl Locked<'_> {
                     let mut entries = versions.list_unclaimed(&path, state)?;
                     // A merge since the crash hides the new version among its members.
                     if entries.iter().any(FileEntry::is_view) {
+                        // That of a stale save includes the old base, and can have the content of the save.
+                        entries.retain(|entry| {
+                            !(entry.is_view()
+                                && old_base.is_some_and(|base| base.overlaps(&entry.base)))
+                        });
                         entries.extend(versions.tree.list_live_entries(&path)?);
                     }
                     // Power loss can undo the records after a later sync has superseded the new version.

@@ -13,7 +13,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use gannet_model::TreePath;
+use gannet_model::{FileSet, TreePath};
 use gannet_platform::{
     LinkStat,
     vfs::{self as fs, Metadata},
@@ -397,6 +397,13 @@ impl Locked<'_> {
             }
         }
         links.remove_marked_links(&marked_paths);
+        // A link may be gone from a renamed part too, and a set is deferred if the ctime of a part changes after the scan.
+        let missing_parts = (scan.missing.iter()).filter(|(path, record)| {
+            !record.earlier_bases.is_empty() && FileSet::find(path).is_some()
+        });
+        let inodes = HashSet::<_>::from_iter(missing_parts.map(|(_, record)| record.stat.inode));
+        let renamed = (scan.candidates.iter()).filter(|file| inodes.contains(&file.stat.inode));
+        unlinked_paths.extend(renamed.map(|file| file.path.clone()));
         if !scan.has_unread_links {
             // Only an error or a lost state leaves a link without a record.
             let mut names: HashSet<_> = entries.flatten().map(|entry| entry.file_name()).collect();

@@ -205,6 +205,16 @@ fn check_open_bugs() -> Result<(), Failed> {
         .filter_map(|row| row.strip_prefix("| "));
     let mut described_ids = Vec::from_iter(rows.filter_map(|row| row.split(' ').next()));
     described_ids.retain(|id| *id != "Id");
+    let scenarios =
+        fs::read_to_string(root.join("testing/gannet-sim/tests/scenarios/open_bugs.txt"))?;
+    for (id, _) in (scenarios.lines()).filter_map(|line| line.strip_prefix("== ")?.split_once(':'))
+    {
+        assert!(
+            described_ids.contains(&id),
+            "docs/known-issues.md lacks {id}"
+        );
+        described_ids.retain(|other| *other != id);
+    }
     let open_ids = Vec::from_iter(list_open_bugs().iter().map(|bug| bug.id));
     assert_eq!(described_ids, open_ids, "docs/known-issues.md differs");
     for Case { bug_id, .. } in cases {

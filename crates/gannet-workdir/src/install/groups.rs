@@ -11,7 +11,7 @@ use crate::{
     Result,
     destination::{CleanFile, Destinations},
     error::CheckoutError,
-    filesystem::DirectoryCache,
+    filesystem::{DirectoryCache, Node},
     record::Record,
 };
 
@@ -129,6 +129,14 @@ impl Installer<'_> {
         new: Option<&Record>,
         destinations: &mut Destinations,
     ) -> Result<bool> {
+        // A save can have the content of the new file, but not its modification time.
+        if let (Some(new), Ok(Some(Node::File(current)))) = (
+            new,
+            DirectoryCache::new(&self.workdir.root).get_node(&step.path),
+        ) && current.mtime_ns != new.stat.mtime_ns
+        {
+            return Ok(false);
+        }
         if let Some(new) = new.filter(|_| step.old.is_none()) {
             let (fingerprint, stat) = (new.get_fingerprint(), new.stat);
             let old = Some(CleanFile { fingerprint, stat });

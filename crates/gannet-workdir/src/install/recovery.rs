@@ -227,6 +227,10 @@ impl Installer<'_> {
                 absent_indexes.extend(entry.new.as_ref().map(|_| index));
             }
         }
+        // The main part is installed last, so the edited one was too, even if power loss has kept its slot.
+        let is_main_installed = (entries.iter().zip(outcomes))
+            .any(|(entry, outcome)| is_main_part(&entry.path) && outcome.is_some());
+        has_pending_edit &= !is_main_installed;
         Ok(match (has_part, has_edit) {
             (false, _) => SetState::Deleted,
             (true, false) => SetState::Incomplete { absent_indexes },

@@ -197,10 +197,10 @@ const MUTATIONS: &[Mutation] = &[
         ["&& !self.workdir.get_semantics().defers_cache_flush", ""],
     ),
     run_scenarios!(
-        "sim14-7",
-        "scenarios: take a recreated part for the removed one",
+        "sim15-1",
+        "scenarios: complete the update of a saved set",
         "gannet-workdir/src/install/recovery.rs",
-        ["current.inode != staged.inode", "current.inode == 0"],
+        ["has_effect = outcomes.iter().all(Option::is_some)", ""],
     ),
     run_scenarios!(
         "sim14-8",

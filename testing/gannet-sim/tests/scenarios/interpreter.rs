@@ -278,6 +278,14 @@ fn run_user_action(directory: &UserDirectory, action: &str) -> Result {
         "write" | "replace" => {
             directory.save_file(path, &parse_content(argument), verb == "write")?
         }
+        "write-both" => {
+            for (path, content) in [path.as_str(), argument]
+                .iter()
+                .filter_map(|file| file.split_once('='))
+            {
+                directory.save_file(path, &parse_content(content), false)?
+            }
+        }
         "read" => vfs::read(directory.get_path(path)).map(drop)?,
         "rewrite" => {
             let metadata = vfs::symlink_metadata(directory.get_path(path))?;

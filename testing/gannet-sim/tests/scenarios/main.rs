@@ -11,6 +11,8 @@ const FILES: [&str; 3] = [
     include_str!("saves.txt"),
 ];
 
+const OPEN_BUGS: &str = include_str!("open_bugs.txt");
+
 /// Returns the steps of each variant of `lines`, with the words that name the variant.
 fn expand_variants(lines: &[&str]) -> Vec<(String, Vec<String>)> {
     let mut variants = vec![(String::new(), Vec::new())];
@@ -37,7 +39,7 @@ fn expand_variants(lines: &[&str]) -> Vec<(String, Vec<String>)> {
     variants
 }
 
-fn list_trials(scenario: &str) -> Vec<Trial> {
+fn list_trials(scenario: &str, is_open: bool) -> Vec<Trial> {
     let lines = Vec::from_iter(
         scenario
             .lines()
@@ -66,7 +68,14 @@ fn list_trials(scenario: &str) -> Vec<Trial> {
                 steps.clone(),
             );
             trials.push(Trial::test(name, move || {
-                Ok(interpreter::run_scenario(profile, &steps)?)
+                let last_step = format!("step {:?}", steps[steps.len() - 1]);
+                match interpreter::run_scenario(profile, &steps) {
+                    Ok(()) if is_open => {
+                        Err("the scenario passes; move it out of open_bugs.txt".into())
+                    }
+                    Err(error) if is_open && error.contains(&last_step) => Ok(()),
+                    result => Ok(result?),
+                }
             }));
         }
     }
@@ -74,10 +83,12 @@ fn list_trials(scenario: &str) -> Vec<Trial> {
 }
 
 fn main() {
-    let scenarios = FILES.iter().flat_map(|text| text.split("\n== ").skip(1));
-    libtest_mimic::run(
-        &Arguments::from_args(),
-        scenarios.flat_map(list_trials).collect(),
-    )
-    .exit()
+    let files = FILES
+        .map(|text| (text, false))
+        .into_iter()
+        .chain([(OPEN_BUGS, true)]);
+    let trials = files.flat_map(|(text, is_open)| {
+        (text.split("\n== ").skip(1)).flat_map(move |scenario| list_trials(scenario, is_open))
+    });
+    libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit()
 }

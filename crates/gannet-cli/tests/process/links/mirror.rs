@@ -1,5 +1,7 @@
 //! A device whose link leads to a relay and its mirror.
 
+use gannet_faults::{Proxy, ProxyRule};
+
 use super::*;
 
 const MIRROR_PORT: u16 = 7448;
@@ -117,6 +119,48 @@ fn follower_reports_complete_while_another_device_keeps_pushing() {
     writer.run_ok(&["remote", "add", &mirror_url]);
     writer.run_ok(&["sync"]);
     assert!(writer.read_file("sent.bin") == Some(sent));
+}
+
+/// Prints the time that each save takes to a colleague through one relay, while the other is catching up.
+/// `GANNET_MEASURED` names another executable for the daemon.
+#[test]
+#[ignore = "a measurement in real time"]
+fn measure_saves_beside_a_relay_that_is_catching_up() {
+    let site = Site::start(create_link(650, [2000, 512]), &[]).unwrap();
+    let mut alice = site.create_device("alice", site.relay_ip);
+    let bob = idle::add_colleague(&site, &alice);
+    for seed in 0..100 {
+        bob.write_file(&format!("file-{seed}"), generate_bytes(seed, 500));
+    }
+    bob.run_ok(&["sync"]);
+    alice.run_ok(&["sync"]);
+    let proxy = Proxy::start(&site.direct_url.parse().unwrap()).unwrap();
+    proxy.set_rule(ProxyRule::SilenceAfter(10_000));
+    let address = proxy.get_url().format_authority();
+    let followed_url = (site.direct_url).replace(&format!("127.0.0.1:{RELAY_PORT}"), &address);
+    let (_mirror, url) = start_second_relay(&site, &["--mirror", &followed_url]);
+    alice.run_ok(&["remote", "add", &url]);
+    alice.executable = std::env::var("GANNET_MEASURED").map_or(EXECUTABLE, |path| path.leak());
+    let [mut daemon, _colleague] =
+        [&alice, &bob].map(|device| device.start_daemon(&["--no-discovery"]));
+    daemon.wait_for_log("catching up");
+    let start_time = std::time::Instant::now();
+    let (mut save_times, mut delays) = (Vec::new(), Vec::new());
+    while start_time.elapsed() < Duration::from_secs(40) {
+        if start_time.elapsed().as_secs() >= save_times.len() as u64 {
+            alice.write_file(&format!("save-{}", save_times.len()), "text");
+            save_times.push(std::time::Instant::now());
+        }
+        while bob.read_file(&format!("save-{}", delays.len())).is_some() {
+            delays.push(save_times[delays.len()].elapsed().as_secs_f64());
+        }
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    println!(
+        "{} of {} saves arrived, after {delays:.1?} s",
+        delays.len(),
+        save_times.len()
+    );
 }
 
 /// Interrupts a daemon's upload to one of two relays, by a pause of that relay or else by an outage of the site's link.

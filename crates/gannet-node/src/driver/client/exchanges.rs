@@ -63,6 +63,16 @@ impl Client<'_> {
         let (ready, waiting): (BTreeSet<_>, _) =
             take(&mut self.due).into_iter().partition(may_start);
         self.waiting = waiting;
+        // A relay that is catching up refuses only after seconds, by when the next attempt is due. It would keep its turn.
+        let refused = ready.iter().filter(|repository| {
+            matches!(
+                self.context.status.borrow().results.get(*repository),
+                Some(Err(RepositoryError::Exchange(ExchangeError::Refused(
+                    Refusal::CatchingUp
+                ))))
+            )
+        });
+        refused.for_each(|id| self.turns.release(id));
         let is_waiting = self.turns.has_answer() && !self.waiting.is_empty();
         if self.context.status.borrow().is_waiting != is_waiting {
             self.context

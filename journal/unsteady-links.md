@@ -32,7 +32,7 @@ A transfer of 1.8 MB with no saves beside it took 2.93 floors up before and 2.84
 ## A relay kept an untested rate
 
 On Certus the first 13 kB arrived in pairs that each shared a time slot, so the estimate was 54 MB/s on a link of 88 kB/s, and the rate jumped to its limit. Small messages then confirmed that rate, and nothing lowers the rate of a flow
-that has little to send. The next download put 525 kB in flight, although the estimate had fallen to 102 kB/s. In the slow hut's sync the round trip reached 13 s.
+that has little to send. The next download put 525 kB in flight, although the estimate had fallen to 102 kB/s. In the slow hut's sync, of which only the device was traced, 480 kB arrived behind one gap and the round trip reached 13 s. The unfinished sync itself did not recur.
 
 The rate is now at most twice the larger of the estimate and the delivery rate. In virtual time, upload:
 
@@ -43,6 +43,17 @@ The rate is now at most twice the larger of the estimate and the delivery rate. 
 | Wi-Fi, seconds from an outage's end until a save behind a transfer arrives, p99 | 3.99 | 3.55 | 4.79 |
 
 Reconnects did not change. The bound acts only once the estimate has fallen. If a download starts before that, one round trip still leaves at the limit of 640 KiB, which is 7 s of Certus. A remembered capacity prevents that, except after an outage or a pause within a connection.
+
+## A relay that is catching up kept its turn
+
+In a full-size run with two relays, ships pushed after 30 to 157 s while one relay was being rebuilt and the other was healthy. A device exchanges a repository with one relay at a time.
+The rebuilding relay refuses after 5 s and the device retries within 4 s, so the next exchange was always due before the turn was released. Most of one ship pushed within 5 s of one such connection's end.
+
+After such a refusal, that relay's exchanges keep no turn. In `measure_saves_beside_a_relay_that_is_catching_up`, one daemon on VSAT, the slowest save while the relay was catching up went from 4.4 s to 0.8, in two runs each.
+The ship's delay was not reproduced, no test asserts the change, and the first 5 s remain.
+
+**Not explained.** In that run, 78 daemons closed a connection for lack of progress. The five cases whose logs I read were on ships, took 54 to 77 s, and two preceded every fault. Those two synced on a new connection 3 s later.
+My guess is a `Follow` whose wait local media keeps extending, up to its bound of five progress timeouts. One ship's document was never held in a window with three faults, and one on Wi-Fi appeared after 117 s. None was reproduced.
 
 ## False trials of TCP
 

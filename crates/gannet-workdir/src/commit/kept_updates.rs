@@ -17,7 +17,7 @@ impl Workdir {
     /// It precedes the examination of new files, since SQLite's reads change the access time.
     pub(super) fn find_unread_deletions(&self, scan: &Scan) -> KeptUpdates {
         let has_new_file = scan.candidates.iter().any(|file| file.record.is_none());
-        let (mut updates, mut seen_sets) = (KeptUpdates::new(), HashSet::new());
+        let (mut updates, mut seen_updates) = (KeptUpdates::new(), HashSet::new());
         for (path, record) in &scan.missing {
             let (bases, set) = (&record.earlier_bases, FileSet::find(path));
             if !bases.protects_from_deletion(has_new_file)
@@ -35,10 +35,16 @@ impl Workdir {
                     updates.insert(path.clone(), bases.get_superseded(0).to_vec());
                 }
                 true => _ = updates.insert(path.clone(), Vec::new()),
-                false => seen_sets.extend(set),
+                false => seen_updates.extend(set.map(|set| (set, bases.iter().next()))),
             }
         }
-        updates.retain(|path, _| FileSet::find(path).is_none_or(|set| !seen_sets.contains(&set)));
+        // The read of a part counts only for those that the same update replaced, which have the same newest base.
+        for (path, record) in scan.missing.iter().filter(|_| !seen_updates.is_empty()) {
+            let newest_base = record.earlier_bases.iter().next();
+            if FileSet::find(path).is_some_and(|set| seen_updates.contains(&(set, newest_base))) {
+                updates.remove(path);
+            }
+        }
         updates
     }
 }

@@ -220,7 +220,8 @@ impl Installer<'_> {
                 has_part = true;
                 let is_edited =
                     !(versions.into_iter().flatten()).any(|known| current.has_content(Some(known)));
-                has_edit |= is_edited;
+                // A removed file that is present again was saved, whatever its content.
+                has_edit |= is_edited || entry.new.is_none() && outcomes[index].is_some();
                 has_pending_edit |= is_edited && outcomes[index].is_none();
             } else {
                 is_main_absent |= is_main_part(&entry.path);

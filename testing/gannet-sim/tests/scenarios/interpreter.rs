@@ -32,6 +32,7 @@ const CONFLICT_ID_LENGTH: usize = 12;
 struct Run {
     devices: Vec<Device>,
     rng: ChaCha8Rng,
+    lock_files: Vec<vfs::File>,
     /// The call of the disturbed command that gets the fault.
     call_index: usize,
     /// Whether that command has made this call.
@@ -55,6 +56,7 @@ pub fn run_scenario(profile: Profile, steps: &[String]) -> Result<(), String> {
                 )
                 .map_err(|error| error.to_string())?,
                 rng: ChaCha8Rng::seed_from_u64(call_index as u64),
+                lock_files: Vec::new(),
                 call_index,
                 has_faulted: Arc::default(),
             };
@@ -98,6 +100,9 @@ impl Run {
             "pull" => self.pull(node, find_device(argument)?)?,
             "wait" => (device.machine).advance_clock(Duration::from_secs(argument.parse()?)),
             "seed" => self.rng.set_stream(argument.parse()?),
+            "lock" => (self.lock_files).push(vfs::File::create(
+                directory.get_path(&format!(".~lock.{argument}#")),
+            )?),
             "write-back" => device.machine.write_back(),
             "lose-power" => {
                 device.machine.expose_user_changes();

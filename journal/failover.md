@@ -99,3 +99,24 @@ about 5 kB each way before packet headers, for `Follow` and offers. It was not r
 only 1.1 s later. Each of those had already queued its streams. The change does not affect roles, and why they started as leaders was not traced.
 
 `follower_reports_complete_while_another_device_keeps_pushing` timed out in 2 of 3 runs without the change.
+
+## Blocks that were uploaded twice
+
+In the main job with a mirror, thin links sent 1.3 to 1.5 times the bytes per saved byte of a run with one relay. The relays of the earlier tests were idle, and had one uploader.
+Four causes showed in the block engine's simulation (`gannet-sync/tests/blocks/mirrors.rs`), at 352 kbit/s and 600 ms. *Busy* relays have other content to exchange throughout.
+
+| Case | Sent twice, before | After | Cause and change |
+|---|---|---|---|
+| Three cuts of a 6 MB upload, each followed by the other relay: idle; busy | 3%; 23% | 4%; 4% | A relay requested its first window before its mirror had said which blocks it holds, and moved requests only to an idle source. It now cancels every request that a healthy mirror can answer |
+| The mirror's connection is silent for 4 s, busy | 37% | 2% | The requests that went to the device meanwhile stayed there. The same change |
+| A relay is silent or pauses the upload for 20 s: idle; busy | 6%; 30% | Up to 4% | After the failover both relays had the offer. The device now withdraws it from the one that returns |
+| Two devices offer one 3 MB file to different relays at once | 81 to 87% | 10 to 17% | Both relays requested the same first 2 MiB in the same order. Each now cancels its requests once the other has the manifest, and chooses at random |
+| The same, 1 or 4 s apart: idle; busy | 9 to 13%; 63% | 11 to 14%; 15 to 18% | |
+
+Without the random order, the simultaneous case stayed at 81 to 87%.
+A block's received prefix is still not passed between relays, so each change of relay repeats up to one block.
+
+| Rejected | Reason |
+|---|---|
+| Wait for the mirror's answers before any request to a device | A busy pair nearly always has a query outstanding, which would starve the upload. Not built |
+| A random order whenever there is a mirror | It would also scatter the blocks of every ordinary upload. Not built |

@@ -116,6 +116,18 @@ Four causes showed in the block engine's simulation (`gannet-sync/tests/blocks/m
 Without the random order, the simultaneous case stayed at 81 to 87%.
 A block's received prefix is still not passed between relays, so each change of relay repeats up to one block.
 
+**Real processes gain much less.** Two ships of 6 daemons had an uplink of 2 Mbit/s at 650 ms, idle relays, no cut, and 19 to 21 MB of photographs. These are single runs of development builds on a loaded machine, with no violation.
+
+| Upload wire bytes per byte of media | One relay | Pair, before | Pair, after |
+|---|---|---|---|
+| Seed 1 | 1.37 | 1.69 | 1.66 |
+| Seed 2 | Not run | 1.86, with one photograph unfinished | 1.67 |
+| `measure_upload_of_a_site_to_a_mirrored_pair`, three runs | Not run | 1.18 to 1.25 | 1.15 to 1.27 |
+
+So a pair still costs a ship about 1.2 times the bytes of one relay, and that remainder was not traced. Each device of a site offers every root, so both relays can still fetch one root
+from different devices, and a cancelled request wastes what its sender has already queued. Choosing one relay per root for the whole site would end that, and was not built.
+Not every unfinished sample of the main job shows a duplicate: one hut saved 9 photographs in four windows, and later ones were held before its second.
+
 | Rejected | Reason |
 |---|---|
 | Wait for the mirror's answers before any request to a device | A busy pair nearly always has a query outstanding, which would starve the upload. Not built |

@@ -34,7 +34,7 @@ and a user's save that is half written when the scan reads it.
 
 ## What it found
 
-`bugs/sim13-1.md` to `sim13-7.md` and `sim14-*.md`, in about 20,000 seeds. It also reached `bugs/flush13-1.md`, which had just been seen on Btrfs.
+`bugs/sim13-*.md` and `sim14-*.md`, in about 20,000 seeds, and later `sim15-*.md`. It also reached `bugs/flush13-1.md`, which had just been seen on Btrfs.
 
 Leads that remain:
 - On FAT with a sender's clock ahead, and once on Windows after a race, a database's own WAL is reported as foreign. Nothing is lost, but updates wait until a program opens and closes the database.
@@ -44,15 +44,8 @@ Leads that remain:
 
 ### Open violations
 
-At `5e4d9b5a`, seeds 0 to 1,999 pass. Seeds 10,000 to 12,999 had four violations just before, of which these two remain. Neither has a test. Each shows with `gannet-sim --directories --seed N --count 1 --trace`
-on a build of that commit, since any later change of the calls reshuffles the seeds.
-
-| Id | Seed | How it shows | Probable cause, from the trace alone |
-|---|---|---|---|
-| sim14-10 | 10313 | A user deletes an unread update, and power fails during the commit. The next commit supersedes that update, which stays only in the history | The marker that replaces the update's link is not durable before the link goes |
-| sim14-11 | 10568 | On FAT, power fails during the update of a set. The next commit leaves the new `.dbf` beside the old `.shp` | Half of a rename lost the staged `.shp`, and the undo of the `.dbf` did not succeed |
-
-Each sweep of 2,000 to 4,000 new seeds has found one to four violations, nearly all of them interrupted updates of sets. So more remain.
+[The recovery of file sets](file-sets.md#recovery) has the later sweeps. `tests/scenarios/open_bugs.txt` has a scenario for each open bug that they found, and the FAT profile also reaches [known-B3](bugs/known-B3.md).
+After the classification of sets, the ordinary seeds 10,000 to 12,999 and 20,000 to 22,999 had no violation, and 1 of 1,000 others showed [sim15-9](bugs/sim15-9.md).
 
 ## Planted faults
 

@@ -49,9 +49,36 @@ work time of 116 ms. What remains is flat: composing piece tables 1.2 ms, parsin
 
 ## What stands in the way
 
-- **An edited workbook is still read whole,** and the search for links is no longer the reason: it is 3% of that commit. 86% is the [token delta](compressed-documents.md), which tokenizes both versions (47%), verifies by
-  encoding the new one again (19%), and runs zstd over both. Skipping unchanged members in the search would need a stored hash of each, for those 3%.
-  Leaving them untokenized fits the format, but the first edit of each further sheet must then restart the chain and send all edits since its base again. Bytes on thin links matter more, so neither was built.
+- **An edited workbook is still read whole.** [See below](#an-edited-workbook).
 - **The one cell.** 38% is decrypting the previous version, to check that each block has the digest that its parent states before it is reused. 15% is the comparison with the updates, and 7% the search.
 - **A merge of a 1 GB GeoPackage** takes 8 CPU s: 38% decrypts three versions, 12% is SQLite's integrity check, and 11% checks the pages. The first one still writes the whole file once.
 - **A GeoPackage with 40 editors** takes 0.25 and 0.99 s in its two rounds, since every page of every version is checked.
+
+## An edited workbook
+
+One cell of one sheet of ten is edited, in 11.3 MB. CPU seconds of four successive commits, release builds on tmpfs at a load of 40. Each delta has the same size in all builds, and each build read its last version back.
+
+| Build | Commit | `cat` |
+|---|---|---|
+| 0.4.0 | 1.43 to 1.57 | 1.30 |
+| Before | 1.12 to 1.26 | 1.26 |
+| Huffman symbols are decoded by a table of 10 bits, instead of bit by bit | 0.88 to 0.96 | 1.03 |
+| The base takes the tokens of equal streams from the new file, and a length or distance finds its symbol by a logarithm | 0.60 to 0.70 | 0.76 |
+
+The last two changes were not timed apart; `cat` has only the second. **The goal is missed:** the cost halved, and still follows the file. 29% tokenizes the new file, 24% verifies by encoding it again, about 30% is zstd over both forms, and 6% the search for links.
+A delta's patch produces the token form of the whole file, so a reader needs all of it. Leaving unchanged members untokenized fits the format, but the first edit of each further sheet must then restart the chain and send all edits since its base again.
+Bytes on thin links matter more. Skipping unchanged members in the search would need a stored hash of each, for those 6%.
+
+## A command beside 4,000 merged files
+
+One line is appended to another file. CPU ms of a new process, five runs each, release builds on tmpfs. Every command also reads the metadata of each file, so the last row is the least that it can cost.
+
+| | `commit` | `sync` | `status` |
+|---|---|---|---|
+| As released | 82 to 84 | 164 to 170 | 88 to 91 |
+| An attempt: the file of outcomes has each view's digest, and the cursor up to which nothing needs a merge is stored | 51 to 61 | 62 to 79 | 56 to 71 |
+| Beside 4,000 unmerged files | 19 to 22 | 30 to 34 | 23 to 28 |
+
+**The goal is missed, and the attempt is not in the release.** It reads no view's description, but still parses all outcomes (21% of the sync) and builds an entry for each view (24%), so the cost stays linear.
+Reading those descriptions is also how a new process finds a damaged one and merges it again, and the attempt ended that for a gain of 0.1 s. A constant cost needs the views in the tree index, and a layout that looks them up by path.
+A daemon keeps both in memory, and takes 0 to 20 ms.

@@ -66,6 +66,18 @@ Once a program has read an update, only bytes are left as evidence. Each of thes
 | merge-5, known-B5 | An id that was copied before a merge, and one that was read after it |
 | files-20 | After a loss of the state, an edited tracked file, and a private file of that name |
 
+Six of them were examined once more for 0.5.0, by reading, and no code was tried:
+
+| Bug | Candidate rule | Why it fails |
+|---|---|---|
+| saves-1, files-24 | Keep the deleted update as a conflict copy, instead of merging it | A user who deletes a table and starts again would get the deleted rows back on every device, which is [files4-2](bugs/files4-2.md). Only the time between the two steps differs |
+| saves-2 | Take a row with the received row's first cell for its correction | Two people who both number their next observation 31 give the same bytes, and one row would be lost |
+| files2-10 | Defer while the pages have changed and the change counter has not | One earlier commit of that connection has already changed the counter, and a patched file's counter can equal the version's after a complete transaction |
+| access-9 | Erase the version although its successors are excluded | It is then the current version, and the only good one if those editors were stolen devices |
+| access2-9 | Accept a join that states a time before the expiry | Whoever holds an expired link chooses that time |
+
+[unread9-2](bugs/unread9-2.md), [sim15-12](bugs/sim15-12.md) and [sim15-15](bugs/sim15-15.md) have their reasons in their files.
+
 These can be decided, and were not built:
 
 - **limits-4.** A refusal where 0.4.0 merges would split a fleet. It needs a version of the merge rules in the history.

@@ -97,10 +97,12 @@ def wait_until(predicate, timeout_s, interval_s=0.2):
     return result
 
 
+# The kernel assigns ports from 32768 on, so no other socket in the script's namespace gets one of these.
+unassigned_ports = iter(range(20000, 32768))
+
+
 def find_free_port():
-    with socket.socket() as listener:
-        listener.bind(("127.0.0.1", 0))
-        return listener.getsockname()[1]
+    return next(unassigned_ports)
 
 
 def back_up_directory(source, destination, *extra_arguments):

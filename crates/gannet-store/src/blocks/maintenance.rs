@@ -13,6 +13,7 @@ use rusqlite::OptionalExtension;
 
 use super::{
     BlockStore, BlockStoreOptions, BlockUsage, INDEX_FILE_NAME,
+    compaction::mark_sparse,
     discovery::{is_pack_name, list_file_names},
     dropped::erase_damaged_copies,
     index::{self, BlockRecord},
@@ -71,6 +72,10 @@ impl BlockStore {
                         .or_insert((location.pack, Vec::new()));
                     records.push(location.record);
                 }
+            }
+            // The holes follow this commit and are not flushed, so the compaction of a later purge must repeat them.
+            if !self.get_options().is_spool {
+                (packs.values()).try_for_each(|(pack, _)| mark_sparse(connection, pack))?;
             }
             match removed.block_count {
                 0 => Ok(()),

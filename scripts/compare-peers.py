@@ -8,6 +8,7 @@ import argparse
 import json
 import multiprocessing
 import os
+import signal
 import statistics
 import sys
 import tempfile
@@ -161,6 +162,8 @@ def format_number(value: float) -> str:
 def main() -> None:
     arguments = parse_arguments()
     arguments.directory.mkdir(parents=True, exist_ok=True)
+    # As an exception, the signal ends the servers and deletes their data.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     has_failed = False
     for case_name in arguments.cases:
         start_time = time.monotonic()

@@ -3,10 +3,12 @@
 import fcntl
 import multiprocessing
 import os
+import sys
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
+from threading import BrokenBarrierError
 
 from .system import Options, System
 from .testbed import (
@@ -36,8 +38,12 @@ class Schedule:
         self.barrier.wait()
 
     def end_all_stages(self) -> None:
-        while self.remaining_stage_count:
-            self.end_stage()
+        # An interrupted wait leaves the processes with different counts.
+        if isinstance(sys.exception(), KeyboardInterrupt):
+            self.barrier.abort()
+        with suppress(BrokenBarrierError):
+            while self.remaining_stage_count:
+                self.end_stage()
 
 
 @dataclass
@@ -295,7 +301,10 @@ CASES = {
     "reconnect": Case(measure_reconnects, Options(8), FAST_LINK),
     "field": Case(measure_field_reconnects, Options(8), FIELD_LINK, ("automerge",)),
     "edits": Case(measure_edits, Options(), FAST_LINK),
-    "catch-up": Case(measure_catch_up, Options(has_separate_operations=True), None),
+    # Automerge takes over a minute to merge these changes into a document that is not empty.
+    "catch-up": Case(
+        measure_catch_up, Options(has_separate_operations=True), None, ("automerge",)
+    ),
     "bare": Case(
         measure_bare_catch_up,
         Options(has_separate_operations=True, is_bare=True),

@@ -3,6 +3,7 @@
 import ctypes
 import os
 import resource
+import select
 import signal
 import subprocess
 import time
@@ -116,6 +117,8 @@ def stop_process(process: Process, signal_number: int = signal.SIGKILL) -> None:
 
 def read_line(process: Process) -> str:
     assert process.stdout
+    if not select.select([process.stdout], [], [], TIMEOUT_S)[0]:
+        raise TimeoutError(f"{process.args!r} printed nothing in {TIMEOUT_S} s")
     if not (line := process.stdout.readline()):
         raise EOFError(f"{process.args!r} exited with status {process.wait()}")
     return line.decode().strip()

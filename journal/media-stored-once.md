@@ -76,7 +76,13 @@ The clone also removed the `stat` of every linked file before a claim, the disco
 | XFS | 1.04 → 1.03 | 1.46 → 1.02 | 1.4 → 1.3 to 1.9 |
 | ext4 | 1.05 → **2.04** | 1.01 → **2.00** | 1.2 → 1.7 |
 
-**The goal of 1.1 is missed on ext4**, which is back at the figure of 0.4.0. The code for APFS was neither compiled nor run.
+**The goal of 1.1 is missed on ext4**, which is back at the figure of 0.4.0. The code for APFS was type-checked, and never run.
+
+| Check | Result |
+|---|---|
+| 30 power losses each on Btrfs and XFS, at each of a sync's flushes in turn or after it | No partial or lost file, and `verify` passed |
+| `testing/load/media_load.py` on Btrfs, 4 seeds | Passed |
+| A home of the build with links, with an edit in place and a deletion | The links became blocks, and the deleted file was restored. Removing the link changed the edited file's ctime, so only the second sync committed it; `status` said so |
 
 - XFS preallocates beyond the end of a file that grows in steps, which was the 0.46. A truncation to the same length before the clone frees it.
 - The first script restored with `cp -a`, and passed on the build with links. That option makes GNU `cp` remove a target that has several names.

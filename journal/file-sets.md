@@ -40,14 +40,14 @@ It now first classifies the destinations of the whole set:
 | Has no part | The same, and returns no unedited part |
 | Has an edit, and lacks its main part or has not replaced the edited one | Completes the update, or undoes it if the edit blocks a step |
 
-| Code | Seeds of `--file-sets` | Violations | Of an open bug that was known by then |
+| Code | Seeds of `--file-sets` | Violations | Of those, bugs that stay open |
 |---|---|---|---|
 | Before | 0 to 399 | 13 | |
 | Lost files are staged again | 0 to 999 | 12 | |
-| The set is classified; sim15-2 to 15-4 | 0 to 1,499, and 2,000 to 3,999 | 8 | 2 of known-B3 |
-| sim15-5 to 15-7 | 4,000 to 6,999, and 30,000 to 31,999 | 6 | 3 of known-B3 |
-| sim15-8 to 15-11 | 40,000 to 42,999 | 11 | 2 of known-B3, 4 of sim15-12 |
-| sim15-13 and 15-16, as released | 50,000 to 52,999 | 4 | 3: known-B3, sim15-12 and sim15-14. The fourth became sim15-17 |
+| The set is classified; sim15-2 to 15-4 | 0 to 1,499, and 2,000 to 3,999 | 8 | 2 of known-B3, 2 of sim15-12 |
+| sim15-5 to 15-7 | 4,000 to 6,999, and 30,000 to 31,999 | 10 | 3 of known-B3, 2 of sim15-12, 1 of sim15-18 |
+| sim15-8 to 15-11 | 40,000 to 42,999 | 11 | 2 of known-B3, 4 of sim15-12, 2 of sim15-14, 1 of sim15-15 |
+| sim15-13 and 15-16, as released | 50,000 to 52,999 | 4 | known-B3, sim15-12, sim15-14 and sim15-17 |
 
 The violations were assigned to bugs by reading their traces. Each sweep still found a new kind, so more remain.
 

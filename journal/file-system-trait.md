@@ -45,7 +45,7 @@ Leads that remain:
 ### Open violations
 
 [The recovery of file sets](file-sets.md#recovery) has the later sweeps. `tests/scenarios/open_bugs.txt` has a scenario for each open bug that they found, and the FAT profile also reaches [known-B3](bugs/known-B3.md).
-After the classification of sets, the ordinary seeds 10,000 to 12,999 and 20,000 to 22,999 had no violation, and 1 of 1,000 others showed [sim15-9](bugs/sim15-9.md).
+After the classification of sets, the ordinary seeds 10,000 to 12,999 and 20,000 to 22,999 had no violation, and 1 of 1,000 others showed [sim15-9](bugs/sim15-9.md). With all fixes, 60,000 to 62,999 have none.
 
 ## Planted faults
 

@@ -11,12 +11,13 @@
 
 | Words | Before | After |
 |---|---|---|
-| The pages for users, without the command reference, the known issues, the promises and the measuring pages | 41,900 | 27,700 |
-| All of `docs/*.md` | 64,700 | 51,100 |
-| `docs/specification/` | 23,300 | 38,300 |
+| The pages for users, without the command reference, the known issues, the promises and the measuring pages | 41,900 | 28,200 |
+| All of `docs/*.md` | 64,700 | 52,200 |
+| `docs/specification/` | 23,300 | 38,700 |
 
 What a device of 0.4.0 does differently is now one table in `docs/compatibility.md`. Times that were measured on overloaded machines and earlier commits moved to
 `bindings.md`, `gateway.md`, `merge-costs.md` and `platforms.md` here.
 
 **Checks.** A script listed each code span and each quantity of the old pages that no new page has: only those moved figures, three names of types, and respelled commands and paths.
 Every link and anchor resolves, and every option exists in the command reference. Most of the guide's commands ran on real processes, and the metrics were compared with a running relay's.
+At a9bc2f69, the README's `cargo install` ran in a fresh clone, and that program ran those commands again, the README's example and `gannet demo`.

@@ -12,6 +12,7 @@ use rusqlite::{Connection, OpenFlags};
 
 use crate::{
     content::{ignore_missing, list_files},
+    photograph::PHOTOGRAPH_EXTENSION,
     process::FORK_LOCK,
 };
 
@@ -72,20 +73,22 @@ pub fn add_row(path: &Path, name: &str) -> Result<bool> {
     }
 }
 
-/// Runs `lose_power`, and gives each table below `directory` that it leaves unchanged its time again.
+/// Runs `lose_power`, and gives each table and photograph below `directory` that it leaves unchanged its time again.
 /// A simulated disk keeps no time, and a daemon commits a time that is set just after a write, which can end the merging.
+/// A photograph of release 0.4.0 then gets a preview and so a new root, which `Held` cannot tell from the held one.
 pub fn keep_modification_times(
     directory: &Path,
     lose_power: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
-    let mut tables = Vec::new();
+    let mut files = Vec::new();
     for path in list_files(directory)? {
-        if is_table(&path.strip_prefix(directory)?.to_string_lossy()) {
-            tables.push((fs::read(&path)?, path.metadata()?.modified()?, path));
+        let name = path.strip_prefix(directory)?.to_string_lossy();
+        if is_table(&name) || name.ends_with(PHOTOGRAPH_EXTENSION) {
+            files.push((fs::read(&path)?, path.metadata()?.modified()?, path));
         }
     }
     lose_power()?;
-    for (bytes, time, path) in tables {
+    for (bytes, time, path) in files {
         if ignore_missing(fs::read(&path))? == Some(bytes) {
             File::open(path)?.set_modified(time)?;
         }

@@ -1,13 +1,16 @@
 # Bug: purge15-1
-# Variants: --killed
-# Requires: strace
+# Variants: --killed --upgraded
+# Requires: strace GANNET_0_4_0
 """An eviction cannot punch the holes of a file's blocks. A later purge of that file leaves them in the pack, and reports nothing.
 
-With --killed, the eviction is killed at its first hole. --control evicts with no fault.
+With --killed, the eviction is killed at its first hole. With --upgraded, release 0.4.0 runs until the purge. --control evicts with no fault.
 """
 
+import file_driver
 from file_driver import *
 
+if "--upgraded" in sys.argv:
+    file_driver.BINARY = pathlib.Path(os.environ["GANNET_0_4_0"])
 root = create_root()
 author, admin = Device(root, "author"), Device(root, "admin")
 url = admin.get_json("init", admin.directory, "--relay", Relay(root).url)["url"]
@@ -30,6 +33,7 @@ sync_devices(author, admin)
 fault = "signal=KILL" if "--killed" in sys.argv else "error=EIO"
 tracer = ["strace", "-f", "-o", "/dev/null", *(f"-P{path}" for path in admin.home.rglob("*.pack")), "-e", f"inject=fallocate:{fault}"]
 admin.run_command("evict", "people.bin", prefix=[] if IS_CONTROL else tracer, expected=None)
+file_driver.BINARY = BINARY
 admin.run_command("purge", "people.bin")
 sync_devices(admin, admin)
 packs = read_packs()

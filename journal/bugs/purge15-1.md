@@ -4,6 +4,6 @@
 - **How it showed.** After a purge, a device that reported `safe` still had the file's encrypted blocks in a pack.
 - **Cause.** An eviction committed the deletion of the rows, and then punched holes without a flush. A kill, an error or power loss left records that no row named, and an erasure visits only the packs of rows.
 - **Fix.** The same commit marks those packs as sparse. The next compaction, which every purge runs, removes all their unindexed bytes durably.
-  Records that an earlier release has left stay until their pack is compacted for another reason. A relay's spool is not marked when its quota deletes an unfinished upload.
+  Records that an earlier release has left stay until their pack is compacted for another reason, or `verify --repair` indexes them. A relay's deletions at its quota are purge15-3.
 - **Cost.** Without a release the mark stays. `verify --repair` then indexes such a pack's unnamed records only for a repository with damage, as after an erasure.
 - **Test.** `purge/purge_leaves_blocks_of_interrupted_eviction.py`.

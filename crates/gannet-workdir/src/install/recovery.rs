@@ -48,7 +48,7 @@ enum SetState {
     Saved,
     /// A part is edited. Either the main part is absent and the update continues, or that edit blocks a step and it is undone.
     PartlySaved,
-    /// No file is present.
+    /// No file of the update is present, and no required part of the set.
     Deleted,
 }
 
@@ -232,6 +232,12 @@ impl Installer<'_> {
         let is_main_installed = (entries.iter().zip(outcomes))
             .any(|(entry, outcome)| is_main_part(&entry.path) && outcome.is_some());
         has_pending_edit &= !is_main_installed;
+        // The journal has no entry for a part that the update leaves unchanged.
+        if let Some(set) = FileSet::find(&entries[0].path) {
+            for path in set.list_paths().iter().filter(|path| set.is_required(path)) {
+                has_part = has_part || self.identify_destination(path)?.is_present;
+            }
+        }
         Ok(match (has_part, has_edit) {
             (false, _) => SetState::Deleted,
             (true, false) => SetState::Incomplete { absent_indexes },

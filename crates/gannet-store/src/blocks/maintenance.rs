@@ -18,7 +18,7 @@ use super::{
     dropped::erase_damaged_copies,
     index::{self, BlockRecord},
     pack::{Pack, has_header},
-    sealed::remove_sealed_block,
+    sealed::{release_spooled_block, remove_sealed_block},
 };
 use crate::{StoreError, error::IoContext, transfer::registration::require_registration};
 
@@ -64,7 +64,11 @@ impl BlockStore {
                     + self.remove_plain_block(connection, repository, block)?;
                 removed.block_count += u64::from(other_bytes > 0);
                 removed.byte_count += other_bytes;
-                if let Some(location) = index::remove_block(connection, repository, block)? {
+                if self.get_options().is_spool {
+                    let length = release_spooled_block(connection, (repository, number), block)?;
+                    removed.block_count += u64::from(length.is_some());
+                    removed.byte_count += length.unwrap_or(0);
+                } else if let Some(location) = index::remove_block(connection, repository, block)? {
                     removed.block_count += 1;
                     removed.byte_count += location.record.length;
                     let (_, records) = packs
@@ -74,9 +78,7 @@ impl BlockStore {
                 }
             }
             // The holes follow this commit and are not flushed, so the compaction of a later purge must repeat them.
-            if !self.get_options().is_spool {
-                (packs.values()).try_for_each(|(pack, _)| mark_sparse(connection, pack))?;
-            }
+            (packs.values()).try_for_each(|(pack, _)| mark_sparse(connection, pack))?;
             match removed.block_count {
                 0 => Ok(()),
                 _ => index::record_loss(connection, repository),
@@ -84,6 +86,9 @@ impl BlockStore {
         })?;
         for (pack, records) in packs.values() {
             self.free_records(repository, pack, records)?;
+        }
+        if self.get_options().is_spool {
+            self.free_released_records()?;
         }
         self.remove_unused_plain_files(repository)?;
         Ok(removed)

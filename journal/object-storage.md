@@ -8,21 +8,22 @@ and into a local directory for reads. A rebuild restores repositories on demand,
 
 ## The goals
 
-The bucket is SeaweedFS on loopback, behind a proxy that adds 100 ms to each request. The machine had a load average of 35 to 100 on 32 cores, so times are upper bounds and counts are exact.
-A row with † was not measured again after the [copies of the spool](spool-copies.md) were added.
+The bucket is SeaweedFS on loopback, behind a proxy that adds 100 ms to each request. Except for the ingest and the 1 TB, the machine had a load average of 35 to 70 on 32 cores, so times are upper bounds and counts are exact.
+[The last changes](relay-limits.md) have the attempts at each miss.
 
 | Case | 0.4.0 | Now | Goal | What stands in the way |
 |---|---|---|---|---|
-| A push, p50 † | No bucket | 18 to 21 ms, against 15 to 18 without; with a file 39 to 40, against 31 to 34 | The same | It makes no request. The difference was measured while sealing ran each second, and its cause was not. |
-| A cold file † | | 1 request, then 200 MB/s | 2, then the link's rate | |
+| A push at p50, in three runs | No bucket | 5.2 to 8.6 ms, against 6.5 to 7.8 without; with a file 19 to 24, against 13 to 22 | The same | It makes no request. |
+| A cold file | | A photograph takes 1 request. 260 MB take 1.8 s, against 0.9 s from the cache. | 2, then the link's rate | |
 | Writes per GB, for equal repositories; by Zipf's law | | 36; 44, of which 9 for history are computed | Under 50 | |
-| From the start on an empty machine until a repository of 20 GB is cloned, in a bucket of 80; 800 TB | 10 hours or more | 4.9 to 6.0; 10 to 11 s | 60 s, whatever the total | |
-| The same for a repository of 200 GB; of 1 TB | | 13 to 14; 56 to 71 s | 60 s | **Missed above about 0.9 TB.** The index has one writer, and 1 TB are 4 million rows and 30 CPU s. Serving operations before the content is indexed was not built. |
+| From the start on an empty machine until a repository of 20 GB is cloned, in a bucket of 80; 800 TB | 10 hours or more | 4.1 to 4.3; 9.3 to 10.1 s | 60 s, whatever the total | |
+| The same for a repository of 1 TB | | 42 to 43 s | 60 s | Missed above about 1.4 TB. The index has one writer. |
+| The same while 5,000 daemons ask for all of 18.7 GB of history | | Up to 266 s | 60 s | **Missed.** The log has one writer, and requests are served in order. |
 | Content that devices upload again | All | That of the last 5 minutes | The lost spool's | |
-| Ingest through the network, on 8 volumes of 200 MB/s | 141 MB/s | 549 to 698 MB/s, on an idle machine | 1,200 | **Not shown.** The load generator created its files on one saturated thread, while the relay used 2.4 of 8 cores. `ingest.toml` now has four such loads, and was not run on an idle machine again. |
-| Disk reads of a cold catch-up of 1,890 segments | 1,950 | 14 to 16, with a warm index and within the log's last tenth | 20 | **Missed for older segments,** which cost a read each, and † right after a start: 75 to 101, for the repositories' states. |
-| Erasing one file beside 100 million entries | A scan of the index | 0.9 s, 5 reads and 4 writes | Only its packs | |
-| 100 million index entries | | 59 bytes each; 146 MB of memory, and 760 MB while it seals 277 MB into a bucket in memory. Scaled to 800 TB, 3.0 TB of disk with a spool of four days. | 4 TB and 64 GB | |
+| Ingest through the network, on 8 volumes of 200 MB/s | 141 MB/s | 579 to 698 MB/s, and 748 to 965 on long connections | 1,200 | **Missed.** The lock of the block engine. |
+| Disk reads of a cold catch-up of 1,890 segments | 1,950 | 7 | 20 | **Missed right after a start:** 47, for the repositories' states. |
+| Erasing one file beside 100 million entries | A scan of the index | 0.3 s, 5 reads and 4 writes | Only its packs | |
+| 100 million index entries | | 59 bytes each; 144 MB of memory, and 822 MB while it seals 277 MB into a bucket in memory. Scaled to 800 TB, 3.0 TB of disk with a spool of four days. | 4 TB and 64 GB | |
 
 ## A rebuild as the total grows
 
@@ -100,9 +101,9 @@ They first had all segments. That doubled the space of operations, and helped to
 | None | 0 | A cold catch-up takes 1,950 reads again. |
 | Packs replace the log | 0 | Recovery, repair, `Follower` and backups all read the log. |
 | Sort old parts of the log in place | 0 | A backup of a running relay would be torn, and the only copy would be rewritten. |
-| The log's last tenth | 96 MB beside 999 MB, and at most a fifth | Chosen. A catch-up inside it took 14 to 16 reads, and one of twice that depth 2,547. |
+| The log's last tenth | 96 MB beside 999 MB, and at most a fifth | Chosen at first, and [replaced by a share of the free space](relay-limits.md#old-segments). A catch-up inside it took 14 to 16 reads, and one of twice that depth 2,547. |
 
-They start only with room for twice their size, and are deleted at 256 MiB above the reserve. On a disk of 900 MB they left within 3 s of its filling, and returned after it was freed.
+They started only with room for twice their size, and are deleted at 256 MiB above the reserve. On a disk of 900 MB they left within 3 s of its filling, and returned after it was freed.
 
 ## What `object_store` 0.14.3 and S3 do
 
@@ -135,6 +136,7 @@ On MinIO of 2025-01-20, a relay sealed 155 MB, purged a file, copied its spool, 
 | The same workload with 29 daemons, with two kills of the relay | No violation. Each restart took 21 s, which the check of the bucket spent in a request that hung. A start now waits 5 s for a bucket that it does not need. |
 | `gannet-check --bucket`: `transfers` with a spool age of 12 s; with `--power-loss`, twice; `disks`; `field` from a 0.4.0 relay | 307; 295 and 637; 537; 279 kills. One violation, on a device: [purge14-1](bugs/purge14-1.md). The last three ran after its fix. |
 | Again at `9371b5ab`: `transfers --bucket` with and without `--power-loss`, and the 29 daemons with their faults, releases and two kills | 642 and 390 kills, 17 lost machines and 21 purges; 43 faulty requests. No violation. |
+| Again at `a9bc2f69`: `transfers --bucket --power-loss`; `field --bucket --upgrade` from a 0.4.0 relay; the 29 daemons with their faults, releases and two kills | 726 and 410 kills, 8 lost machines and 6 purges; 28 faulty requests. No violation. |
 | 100 kills, 85 of them during a `relay flush`, each followed by a start and a flush | 0.2 s at the median, and at most 1.2 s. So bucket13-3 did not return. Twice the start warned of a truncated spool file, which the killed process had just emptied. |
 | An outage of 61 minutes: connections are refused, and from the 30th minute on every request hangs | All 444 files of 200 kB reached a second device, with 40 to 136 MB of RSS. The spool was uploaded 27 s after the end, and a relay that was rebuilt then served all files. It ran on the first version of the spool's copies. |
 | An outage of 51 minutes in which every request hangs, with a file of 200 kB synced every 10 s | All 299 syncs succeeded, with 40 to 99 MB of RSS. The spool was uploaded 12 s after the end, and a relay that was rebuilt then served all files. It ran on the first version of the rebuild. |
@@ -145,6 +147,5 @@ On MinIO of 2025-01-20, a relay sealed 155 MB, purged a file, copied its spool, 
 - During a rebuild no content is sealed or copied, so the spool must hold what arrives meanwhile. At 800 TB that is the time to index all trailers.
 - A relay that follows another compares with it only once its repositories are restored, and serves the uploaded state until then.
 - A damaged chunk or trailer of history keeps its repositories, or for a recent pack's trailer all, at "catching up" until the operator deletes the object.
-- The first upload of a long history holds the round's lock, and a purge waits for it. Shards are uploaded one after another.
+- The first upload of a long history holds the round's lock, and a purge waits for it.
 - A rebuild cannot detect a bucket that was rolled back. Devices and mirrors refill it like a restored backup.
-- The load generator for one relay has no option for a bucket. The figures above used a wrapper around `gannet` that starts one in its namespace, and `--hook` for `relay flush`.

@@ -26,4 +26,7 @@ Three of its six intervals had 10 to 12% steal and are invalid.
 | A new member among 14,000, ms | 56 | 0.9 | Not repeated | 2 | [Held](membership-cost.md) |
 | A mirror's refill at 80 ms, MB/s | 102 | 420 by calculation | **341** through a delaying proxy: 66% of UDP without delay (515), and 40% of loopback (844), which uses TCP | 80% | The window of 32 MiB allows 420. With 128 MiB, a loaded machine dropped 9,600 datagrams and fell from 285 to 212. One UDP flow stays below 80% of TCP even without delay, so this needs several connections. |
 
+At `8ec9f4e2`, the storm for 300 s had no invalid interval: 43 CPU ms per reconnect, a share of the relay of 12 ms at p99, and none of 144,037 pushes lost. In its last minute that share was 1.4 s, for uploads of photographs (2.0 s at p99), with no known cause.
+140,000 daemons were back 24 s after SIGKILL. In the overload, an office's push took 0.14 s at the median and 16 s at p99, and 8 of 4,005 devices again failed a deadline. [The other measurements](relay-limits.md) of that build are about uploads and the bucket.
+
 [The storm's record](tenfold-storm.md#every-goal) has the comparison with git and Hypercore, which was not repeated.

@@ -45,31 +45,33 @@ A camp's tail is gone in these runs, and its median is unchanged. One ship run o
 
 ## Every goal
 
-"Real" rows are one run of [`measure_syncs_on_link_profiles`](congestion-control.md#real-processes) with the new seed 11, on a loaded machine. "Virtual" rows are `measure_profiles` with seed 7000 and 1,000 syncs, on profiles
-whose rate and round trip were changed by factors of 0.6 to 1.6. "Before" is from [the previous table](agreed-leader.md#the-goals-for-camps-ships-and-bad-links) and its sources.
+"Now" is `a9bc2f69` on a loaded machine, with seeds that no change had used. "Real" rows are processes on emulated links, with seeds 41 to 44. "Virtual" rows start at seed 9000, and those of `measure_profiles` change
+the rate and the round trip by factors of 0.2 to 2. [Performance](../docs/performance.md) has the commands. "Before" is the previous version of this table. The generator marked the timings of its runs of sites and unsteady links as invalid, for saturated cores or stolen time.
 
 | Case | Goal | Before | Now | For a miss: attempts, and what stands in the way |
 |---|---|---|---|---|
-| Work time at p99, every group | 1.5 floors plus 100 ms | Missed | **Missed.** See above. Virtual, later reconnects: over 99% meet it on broadband, Wi-Fi, Starlink and VSAT, and 97.5% to 98% on cellular and Certus | The remaining waits above. Even a sender without a rate limit misses in 0.5% to 1% on links whose rate changes. The storm and the full season were not run again |
-| A site's median | One device's, plus 30 ms | Missed by 96 to 184 ms in camps | **Missed.** Permanent local network, idle cores: 302 to 362 ms, against 202 to 244 | The leader's store and its three copies. Ships were not compared again |
-| A camp's downloaded bytes | 1.3 | 1.18 to 2.74 with a permanent local network | 0.99 to 1.42 there, in six runs. **3.8 to 4.2** in a forming camp | One copy costs over 100 ms, as above |
-| Bulk with 10% loss, jitter, a policer, on Certus, beside cubic | 1.05 times the best TCP | Held, within the seeds' spread | Real: 1.06, 1.06, 1.08, 1.12 and **2.34** floors. The best TCP took 1.08, 1.06, 1.08, 1.03 and 2.07 on earlier seeds. Virtual: 1.06, 1.05, 1.07, 1.11 and 1.47, and cubic keeps 65% | Certus is [a choice of a short queue](congestion-control.md#misses). Beside cubic, earlier seeds took 1.35 and 1.85, and TCP was not run on this one |
-| A small sync at p99 | Half of BBR's time, or 1.5 floors | Bursty VSAT 1.94 to 2.09 | Virtual: Wi-Fi 1.12 to 1.20. Starlink **1.58**, bursty VSAT **2.06** | One lost flight. An early copy and repair for 25% of loss reach 1.45 to 1.52, for 1.62 times the bytes instead of 1.24 in every sync. Either alone leaves one kind of sync at 1.8 to 2.2 |
-| UDP is dropped, later syncs | TCP's time plus a round trip | Held, but misled on another network | Real: 5.24 to 5.33 s, and TCP took 5.3. [Another public network ends the verdict](remembered-capacity.md#a-verdict-on-another-network) | |
-| An MTU black hole | 1.5 floors from the second sync | 1.39 | Real: 1.38 to 1.39 | |
-| A false verdict of throttling | No measurable cost | Thought to hold | **Missed** in uploads. Virtual: a quarter of the long ones on Certus, and 3% on Starlink | See below |
-| Windows of 5 to 15 s over TCP | 1.3 floors | 1.19; VSAT 1.53 and 1.86 | Real: 1.27; VSAT **1.64** | Three round trips and the kernel's slow start in each window. No attempt |
-| Links that come and go | 3 floors at p99 | Through a proxy, windows of 4 to 8 s: a daemon never finished, `sync --wait` 3.8 to 4.0 | One run each: a daemon behind squid **3.04**, and behind tinyproxy **unfinished** at 4.2. `sync --wait` 2.93 | A stream that is silent after a transfer is now probed. The rest was not traced. With 7% loss a proxy takes 1.3 to 1.9 |
-| Probes through a proxy | A few connections | 13 to 15 | Not run again | |
-| 500 Mbit/s at 300 ms | 430 Mbit/s | 364 | Real: **363** | The wire and two round trips take 11.1 s of the 11.6. In virtual time a startup gain of 3 or 4 takes 12.63 s to 12.13 or 11.99, and 3 breaks the detection of throttling |
-| From a silent return to the first answer | One round trip less | A mean wait of 0.62 s | [0.16 to 0.42 s with credit](probe-credit.md), computed. **Unchanged** without | The budget of 3 MB a day |
-| Idle daemons after a relay's SIGKILL | 10 s | 74 s | The device's [backoff is slower](probe-credit.md#a-relay-that-restarts). Not measured here | |
-| A route from 40 to 700 ms | | Virtual: 1.37 floors | 1.08, and 1.25 to 1.46 at 20 Mbit/s | |
-| Drops on a relay's own link | 13% | 26% | Virtual: **26%** | Startup gains of 3 and 4 gave 22% and 21%. [Other variants](congestion-control.md#four-later-corrections) give up the share beside cubic. The simulation lacks the relay's own limit |
+| Work time at p99, every group | 1.5 floors plus 100 ms | Missed | **Missed.** Virtual, later reconnects: over 99% meet it on broadband, Starlink and VSAT, 98.8% on Wi-Fi, 97.7% on cellular and 96.8% on Certus. Real, with gaps of 5 to 8 s: 87% of 138 on Wi-Fi, 89% of 38 on cellular, 49% of 35 in huts | The waits above, [a lost probe](unsteady-links.md#a-lost-probe), and [the huts' queues](unsteady-links.md#what-remains). Even a sender without a rate limit misses in 0.5% to 1% on links whose rate changes. The storm was not run again |
+| A site's median | One device's, plus 30 ms | Camps 302 to 362 ms, against 202 to 244 | Ships hold: 4,141 ms, against 4,181 in six syncs. Camps **miss**: 318, against 217 | The leader's store and its three copies |
+| A camp's downloaded bytes | 1.3 | 0.99 to 1.42; 3.8 to 4.2 while it forms | **1.35** with a permanent local network, and 1.36 for one device. A ship has **3.5**, and one device 1.37. A forming camp was not run again | One copy costs a forming camp over 100 ms, as above. The ship's bytes were not examined |
+| Bulk with 10% loss, jitter, a policer, beside cubic | 1.05 times the best TCP | Held | Holds on three seeds each: at most 0.99, 0.98, 1.01 and 0.94 times its time. Virtual: cubic keeps 64% | |
+| The same on Certus | 1.05 | 1.12 floors, against 1.03 | **1.07, 1.07 and 1.18** times cubic's | [A choice of a short queue](congestion-control.md#misses) |
+| A small sync at p99 | Half of BBR's time, or 1.5 floors | Wi-Fi 1.12 to 1.20, Starlink 1.58, bursty VSAT 2.06 | Virtual, 350 kB and 15 kB: Wi-Fi 1.13 to 1.20. Starlink 1.46 and **1.81**, bursty VSAT **2.13 and 2.00** | One lost flight. An early copy and repair for 25% of loss reach 1.45 to 1.52, for 1.62 times the bytes instead of 1.24 in every sync. Either alone leaves one kind of sync at 1.8 to 2.2 |
+| UDP is dropped or throttled, later syncs | TCP's time plus a round trip | Held | Holds: 0.61 to 0.64 s against 0.63 to 0.66, and on VSAT 5.23 to 5.39 against 5.24 to 5.34 | |
+| An MTU black hole | 1.5 floors from the second sync | 1.39 | Holds: 1.38 to 1.40 | |
+| A false verdict of throttling | No measurable cost | Up to a quarter of the long transfers on Certus | **Missed.** Virtual: 0% to 2% on Certus, 6% to 7% on Wi-Fi, up to 8% with cellular jitter and on Starlink | [Four variants](unsteady-links.md#false-trials-of-tcp). Those with fewer false trials miss real shapers |
+| Windows of 5 to 15 s over TCP | 1.3 floors | 1.27; VSAT 1.64 | 1.04, 1.04, 1.05 and **1.38**; VSAT **1.34 to 1.90** | [Three attempts](unsteady-links.md#windows-of-5-to-15-s-over-tcp-on-vsat). Round trips and headers alone make 1.42 on VSAT |
+| Windows of 4 to 8 s | 3 floors at p99 | Behind tinyproxy a daemon did not finish | The worst of about 160 syncs: UDP 2.98, TCP **5.2**, tinyproxy **15**. A file of 1.8 MB: at most 1.7, 1.9 and **3.4**, and all 36 finished | [Missed outages are fixed](unsteady-links.md#a-stream-missed-a-short-outage). See [what remains](unsteady-links.md#what-remains) |
+| 8% loss, with outages | 3 floors at p99 | Not measured with outages | p90 and the worst of about 70: UDP **3.3 and 26**, TCP **3.4 and 6.8**, tinyproxy **4.5 and 32** | The same |
+| Probes through a proxy | A few connections | 13 to 15 | **10 to 11** for 16 absent remotes, and 33 to 41 in the first two minutes | Tinyproxy holds each for 130 s, so one request every 12 s holds 11. Fewer would delay the notice of a returning link |
+| 500 Mbit/s at 300 ms | 430 Mbit/s | 363 | **376** | The wire and two round trips take 11.1 s of the 11.6. In virtual time a startup gain of 3 or 4 takes 12.63 s to 12.13 or 11.99, and 3 breaks the detection of throttling |
+| From a silent return to the first answer | One round trip less | 0.16 to 0.42 s with credit, computed | The median wait for the first packet is 0.10 s between short windows, and 0.13 to 0.44 s in the season's groups with short gaps. **Unchanged** without [credit](probe-credit.md) | The budget of 3 MB a day |
+| Drops on a relay's own link | 13% | 26% | Virtual: **22%** | [Other variants](congestion-control.md#four-later-corrections) give up the share beside cubic. The simulation lacks the relay's own limit |
+
+Idle daemons after a relay's SIGKILL, and a route that grows from 40 to 700 ms, were not measured again.
 
 ## Open
 
-1. False trials of TCP. All came from the test for a shaper, whose reference is the highest early estimate. Dividing it among the sharers took Certus from 26 of 96 to 18. Bounding it by the remembered capacity was not tried, since a remembered shaper might then go unnoticed.
+1. A ship's document still waits behind media at times. In 96 syncs with a photograph per device and gap, one took 3.2 floors and the rest at most 2.1. That one spent 0.14 s on a neighbour, 6.7 s on round trips and 2.5 s in the link's queue.
 2. Neighbours query each other about all media after every change: one ship of 8 exchanged 7,300 such messages in a window.
 3. A leader could pass operations on before it stores them, and followers to each other.
 4. A first reconnect has no remembered capacity, and misses the goal in 9% to 13% on Wi-Fi, VSAT and Certus.

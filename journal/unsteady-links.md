@@ -86,6 +86,26 @@ The rejected change is in the commit "Try dialling again after a SYN was retrans
 
 By count, a mean window of 10 s loses 0.5 s to the probe, 1.8 s to three round trips and 0.3 s of data in flight at its end. With headers that is 1.42 floors before slow start, so the goal of 1.3 needs a round trip less than TCP permits.
 
+## What remains
+
+These are from `a9bc2f69`.
+
+**Huts are not fixed.** With gaps of 5 to 8 s, a connection on Certus outlasts the gap, and work then waits behind the media that was in flight. In floors, for about 40 syncs per seed:
+
+| Seed | p50: before, after | p90 | Worst |
+|---|---|---|---|
+| 9141 | 1.65, 1.56 | 4.0, 6.4 | 7.5, 10.3, which is 37 s |
+| 9142 | 1.53, 1.39 | 4.2, 4.0 | 12.4, 10.4 |
+| 9143 | 1.69, 1.40 | 4.0, 3.5 | 5.1, 4.9 |
+
+So the untested rate was one cause, and not the main one. A trace shows round trips of 3 to 5 s while both directions carry media: each window must cover the other direction's queue, and the rate then falls to a quarter.
+In virtual time a save waits 4.0 s after an outage behind an upload, and 8.6 s if a download runs too. Without the new bound that is 4.1 and 8.8 s. The real workload's gaps last 90 s or more, after which the connection is new.
+
+**With 8% loss, single syncs take 20 to 26 s.** The two worst kept their connection across the gap, and no cause was measured for most of their time. That fits the kernel's retransmission backoff, but they were not captured.
+If a stream has unacknowledged data while probes are answered, nothing replaces it. `tcpi_backoff` would show that on a direct connection, and nothing does behind a proxy.
+
+**Media can arrive faster than a proxy's windows carry it.** Five of 22 media samples were unfinished there, two of them after 21 windows. In the one that I examined, syncs and transfers continued, and the backlog grew to 11 MB.
+
 ## A lost probe
 
 It still costs one interval: 1.25 s, or less with [credit](probe-credit.md). With 1% of loss each way that is 2% of the reconnects, so it decides p99. Nothing was changed.

@@ -29,7 +29,7 @@ What limits long connections was not traced.
 | Joining pieces outside the lock | A link does not know where a request starts or ends, and the engine saves and meters partial blocks. |
 | An engine per group of repositories | A connection has many repositories, and the budget and the writer are common. |
 
-The customer's peak is 35 MB/s.
+A day with 3 TB of new content averages 35 MB/s.
 
 ## A repository of 1 TB
 
@@ -84,6 +84,7 @@ The local packs had the log's last tenth, since a whole copy once helped to fill
 | There, an unchanged sync alone | 39 | 49, 58 |
 
 **Missed: 20 reads right after a start,** for the states in SQLite, as before. The 7 are the best case, with one pack per shard. The copy doubles the space of operations where there is room, and took 4.8 CPU s for 0.7 GB.
+Beside the first copy of 1.6 GB in the background, a push took 18 ms at p99 in two runs, against 14 and 17 with the tenth.
 
 Sealing read the log through the segment cache, so a pass filled a quarter of the memory budget. With reads that bypass it, the peak RSS of flushing 1.6 GB fell from 2,488 to 298 MB.
 
@@ -96,7 +97,7 @@ Flushing 18.7 GB took 335 s with 0.6 cores busy. Shards were uploaded one after 
 | 1.6 GB of history in 400 repositories, no delay, with the local copy: eight shards at once | 56 MB/s in the full-size run | 8.2 s, or 200 MB/s |
 | 4,000 repositories with one small file each, at 100 ms: up to 32 packs at once, in the memory of four full ones | Not done after 300 s, idle, with 5 GB of history | 110 to 120 s, with 1 to 1.7 GB |
 
-What remains of the second row is probably the catalog, whose head and shards are written one after another. Of that run's 5,388 writes, 4,903 were this flush. The 485 afterwards carried 5.0 GB in 15 minutes, of which half were the spool's copies.
+What remains of the second row is probably the catalog, whose head and shards are written one after another. Of that run's 5,388 writes, 4,903 were this flush. The 485 afterwards carried 5.0 GB in 15 minutes.
 That is about 100 writes per GB, and above the goal, which counts a month: see [the requests](spool-copies.md).
 
 ## Open

@@ -76,7 +76,8 @@ fn measure_case(name: &str, link: &str, has_daemon: bool, scenario: &str) {
     ] = numbers.try_into().unwrap();
     let environment = Environment::new();
     let emulator = Emulator::start(&EmulatorConfig::default()).unwrap();
-    let relay = Relay::start_on_host(environment.get_path("relay"), [0, 0, 0, 0].into());
+    let mut relay = Relay::start_on_host(environment.get_path("relay"), [0, 0, 0, 0].into());
+    relay.url = relay.url.replace("0.0.0.0", "127.0.0.1");
     let port = relay.get_address().rsplit(':').next().unwrap();
     let link = emulator.add_link(LinkParameters::for_site(
         Duration::from_millis(rtt_ms),
@@ -87,7 +88,8 @@ fn measure_case(name: &str, link: &str, has_daemon: bool, scenario: &str) {
     let address = emulator.add_route(link, relay_link, port.parse().unwrap());
     let relay_url = relay.get_url_at(&address.unwrap().to_string());
     let [alice, bob, carol] = environment.create_team(&relay, ["alice", "bob", "carol"]);
-    alice.run_ok(&["remote", "set", relay.get_address(), "--url", &relay_url]);
+    let remote_name = format!("127.0.0.1:{port}");
+    alice.run_ok(&["remote", "set", &remote_name, "--url", &relay_url]);
 
     let start_daemon = || has_daemon.then(|| alice.start_daemon(&[]));
     let mut daemon = start_daemon();

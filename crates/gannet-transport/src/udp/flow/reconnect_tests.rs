@@ -212,3 +212,29 @@ fn later_reconnects_on_slotted_and_changing_links_rarely_miss_their_goal() {
         );
     }
 }
+
+/// An open bug of `docs/known-issues.md`. Each direction's window covers the other's queue, so both queues grow.
+#[test]
+#[should_panic(expected = "a save waited")]
+fn save_behind_transfers_in_both_directions_arrives_soon_after_an_outage_on_certus() {
+    let (name, rtt_ms, bandwidth, ..) = LINKS[5];
+    let link = LinkParameters::for_site(Duration::from_millis(rtt_ms), bandwidth, 0.0);
+    let measure_wait = |seed, download_bytes| {
+        let scenario = Scenario {
+            profile: name.parse().unwrap(),
+            outage: Duration::from_secs(25)..Duration::from_secs(31),
+            ..Scenario::new(link, seed, &[3_000_000], download_bytes)
+        };
+        scenario.run().unwrap().recovery_times[0].unwrap()
+    };
+    let [alone, beside_download] = [0, 6_000_000].map(|download_bytes| {
+        let waits = (0..40)
+            .into_par_iter()
+            .map(|seed| measure_wait(seed, download_bytes));
+        waits.sum::<Duration>() / 40
+    });
+    assert!(
+        beside_download < alone.mul_f64(1.5),
+        "a save waited {beside_download:?} beside a download, and {alone:?} without one"
+    );
+}

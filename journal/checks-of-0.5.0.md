@@ -4,18 +4,67 @@ Testers who wrote none of the product's code made these checks, on real processe
 
 ## Fourth part: the last fixes, and the final code
 
+### The final code
+
+A release build of **a9bc2f69** ran these, with `gannet-check` of 0bf5d0da. Each set of options is one run, whose fleets have consecutive seeds. The runs of a row start at its seed, ten apart.
+
+```sh
+gannet-check run --scenario SCENARIO OPTIONS --seed SEED --kills 300 --jobs 1 --steps 12 --directory DIR
+```
+
+`old` stands for `--old-gannet` with release 0.4.0 and those `--old-nodes`, and a file system's name for `DIR` on it. Other runs were on tmpfs.
+
+| Scenario, first seed | Options of its runs |
+|---|---|
+| `gateway`, 17000 | `--power-loss`; old `relay,device2`; `--bucket`; `--power-loss --bucket`, old `device2`; `--lying-relay`, Btrfs; `--upgrade`, old `mirror,device0`; `--power-loss --lying-relay` |
+| `transfers`, 17200 | `--bucket --power-loss`; `--upgrade`, old `mirror,device0`, Btrfs; `--power-loss`, old `relay,device2`; `--lying-relay`, XFS; `--bucket`, old `device1,device2,observer`; `--power-loss` |
+| `disks`, 17400 | None; `--power-loss`; the same with old `relay,device2`, with `--lying-relay`, and with `--bucket`; old `device1,device2,observer` |
+| `field`, 17460 | `--bucket`, old `device2`; old `relay,device2`; `--power-loss --lying-relay`; `--upgrade --power-loss`, old `mirror,device0`; Btrfs |
+
+| Fleets, of which mixed | Commands | Kills | Power losses | Lost machines | Faulty requests to the bucket | Purges | Acknowledged uploads | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 75, 39 | 54,898 | 9,604 | 2,858 | 37 | 520 | 113 | 1,922 | 0 |
+
+| Other checks of a9bc2f69 | Seeds from | Result |
+|---|---|---|
+| `site/run.py` with purges, compaction and a mirror: alone, with two daemons of 0.4.0, with its relay | 171 | Passed: 2,146 writes, 114 kills |
+| `safe_verdict_load.py` (4 runs), `purge_load.py`, `rename_load.py`, `daemon_fault_load.py` (2 each), `synced_event_load.py` | 1711 | Passed |
+| `media_load.py` on Btrfs and `mirrored_upload_load.py` (8 each), `bucket_repositories_load.py` | 171 | Passed |
+| `removal_load.py`, 216 histories | 1711, 2000 | **Two gave access**: access15-1 (1714, 2015) |
+| The simulations of sessions (3,000), custody (2,000), theft (1,000) and late content (200) | 919000000 | Passed |
+| The directory simulation (1,000) | 919000000 | **One lost record** (919000787), with the steps of sim15-15 |
+| The same with `--file-sets` (300) | 919000000 | **One mixed set** (919000066), which led to sim15-19 |
+
+### The fixes after it
+
+A development build with the fixes of access15-1, review15-1 and purge15-3 had only a few minutes of checks.
+
+| Check | Seeds from | Result |
+|---|---|---|
+| 120 histories that change the roles of added devices | 3000 | 16 gave access on a9bc2f69, and **2** with the fix. In both, an admin's device had added the other, which is a stated limit of that fix. No earlier member lost access. |
+| `gannet-check`: 7 fleets, 4 of them mixed, with 1,213 kills and 512 power losses | 18000, 18100, 18200 | **Two failed**, below |
+| The theft simulation (500); `--file-sets` (300) | 920000000 | **Two mixed sets**, also on a9bc2f69: 920000002 on Windows, and 920000133 on FAT. Neither was traced to a listed bug. |
+
+- **power15-1 is open, and has no script.** With `gateway --power-loss --bucket` and seed 18100, a device published an empty `NAME.conflict-ID.jpg` that nobody had written, after two disk errors and several power losses.
+  No version was lost. A recovery probably took a torn staged file for a displaced edit. That is not confirmed, and the three fixes change no path of a single file's recovery.
+- With `field` and seed 18001, `verify` on a compacted device of 0.4.0 reported a version as lost whose working file its user had just overwritten. It was not traced further.
+
 ### Finds
 
 | Bug | Found by | State |
 |---|---|---|
 | [gateway15-1](bugs/gateway15-1.md): a cut download counted as read, so an unrelated upload superseded a colleague's file | `gateway`, seed 15001 | Fixed for large files. **Open** for a cut within the last few MiB |
 | [stall14-1](bugs/stall14-1.md): a purged delta counted as unsent | `gateway --power-loss`, seeds 15010 and 15051; then 15 random histories with no fault | Fixed |
+| [purge15-1](bugs/purge15-1.md): a purge left the blocks of an eviction that a fault had hit | `--power-loss`, seeds 15840 and 16001 | Fixed. **Open** after an eviction by 0.4.0 |
+| access15-1: a concurrent role change kept a device that a removed one had added | `removal_load.py` | Fixed after a9bc2f69 |
+| sim15-19: on exFAT, a save during an update can leave a mixed shapefile | The directory simulation | **Open** |
+| power15-1: an empty conflict copy after power loss | Above | **Open** |
 | rebuild15-1: after another encoder, a bundle lacks compacted files, and `status` reports false losses | Below | **Open** |
 | The manual promised that `synced` covers a change whose notice is still on its way | `synced_event_load.py` | The manual is corrected |
 
 ### Runs of `gannet-check` before the final code
 
-Fleets had `--steps 12`. The later builds were development builds, with assertions.
+Fleets had `--steps 12`, or 8 on 1ae8ff7e. The later builds were development builds, with assertions.
 
 Each build ran some of the scenarios with `--power-loss`, `--bucket`, `--lying-relay`, `--upgrade` or nodes of 0.4.0, and from e644aacf also on Btrfs and XFS.
 
@@ -25,9 +74,16 @@ Each build ran some of the scenarios with `--power-loss`, `--bucket`, `--lying-r
 | e644aacf | 15300 | 19, 8 | 12,296 | 2,351 | 757 | 2 | 44 | 1,178 | **1**, below |
 | 862cbc7f | 15500 | 10, 0 | 5,431 | 1,293 | 548 | 0 | 18 | 759 | 0 |
 | b3fbdbb4 | 15600 | 6, 3 | 4,996 | 829 | 191 | 7 | 15 | 0 | 0 |
+| ce261b98 | 15700 | 26, 16 | 19,995 | 3,416 | 1,198 | 17 | 39 | 741 | **2**: purge15-1, and `Held`, below |
+| 1ae8ff7e | 15900 | 8, 8 | 6,866 | 1,282 | 577 | 0 | 23 | 0 | **2**: purge15-1, and stall14-1 on a device of 0.4.0 |
+| 6fd64b58 | 16100 | 9, 9 | 5,779 | 707 | 0 | 0 | 23 | 191 | 0 |
 
-That fleet had a `commit` that exited with 3, "being written", as once in the third part. It came right after an edit, beside a daemon, on a simulated disk.
+The fleet of e644aacf had a `commit` that exited with 3, "being written", as once in the third part. It came right after an edit, beside a daemon, on a simulated disk.
 That disk links each new file at the first flush of its directory, which changes the file's `ctime`. The check now creates that link before the edit, and still rejects status 3. That cause is from reading the code.
+
+The failure of `Held`, with seed 15800, was the check's own. A simulated disk loses a file's time, a daemon commits the new time, and on a compacted device a photograph of 0.4.0 then gets a new root.
+`status` rightly reported that root as unsent, but the check took it for the held one. It recurred in 14 of 164 repetitions, and in none of 81 once the check kept those times (0bf5d0da).
+The first guess, a race between a clone and the relay's erasure, did not show in over 3,000 directed clones.
 
 ### rebuild-1 with another encoder
 
@@ -57,7 +113,7 @@ No content was lost. The last four are rebuild15-1, and pass with one encoder.
 | `synced` | 6283c9bc | 6 seeds, 247 events, with a repository that is only pulled | None lacked a change from one round trip before the previous event. With the daemon stopped by SIGSTOP, `ls` can fail after 10 s with "locking protocol" |
 | A site | 6283c9bc | Seed 151, with a daemon of 0.4.0: 709 writes, 41 kills | Passed |
 | `safe_verdict_load.py`, `purge_load.py`, `rename_load.py`, `removal_load.py`, `daemon_fault_load.py` | 6283c9bc; ce261b98 | Seeds from 1501; from 1511. 11 runs on each | Passed |
-| The directory simulation | ce261b98 | 1,000 seeds from 915000000, and 400 with `--file-sets` from 916000000 | **Three violations**: a phantom edit (915000966), and mixed file sets (916000125, 916000267) |
+| The directory simulation | ce261b98 | 1,000 seeds from 915000000, and 400 with `--file-sets` from 916000000 | **Three violations**: a phantom edit (915000966), and mixed file sets (916000125, 916000267). On 6fd64b58 they pass, as do 1,500 further seeds |
 
 The last changes of links ran on five uplinks of the tester's own, each over UDP, TCP and tinyproxy, with one upload by a daemon. No file was wrong. Cells are floors of online time, on 6283c9bc and then 3ed4151b, from one run each.
 
@@ -88,6 +144,17 @@ After one outage of 8 to 55 s with saves in it, the first push took 1.2 to 7.4 s
 | 547746b8, the custody simulation | Stricter: every earlier check and counter stays, and `work_complete` and the theft simulation's claims are new. A sync that ends with a hold does not renew the check of claims. |
 | f844d582, `stored_once.rs` with clones | Three tests are stricter. One damages the plain file and runs `verify`, since no edit reaches that file now. One allows plain files without purged content. Each is as strict for the new mechanism. Without Btrfs they are skipped. |
 | 65495e46, 56cd9396 | They only add cases |
+| 36785ed3, one planted fault is replaced | Its code is gone, and the new one is in the code that replaced it |
+| 453a3573, a script of stall14-1 ignores a conflict | Looser only in that. It still rejects `not_held`, and so does the tester's script. |
+| 46eee30e, 51ac47f7 | Only the set-up changed |
+| The fix of access15-1, the enumeration's check | Stricter: a role change of the added device no longer disables it |
+| ae7102b6, 0bf5d0da, the simulated disk keeps a file's `ctime` and a photograph's time | By the tester. No check changed. Only the second had another reader. |
+
+### Not tried
+
+- A lying neighbour, a second S3 implementation, a relay under real overload or at its quota, Windows and macOS.
+- `gannet-check` has no tags or retention: only `media_load.py`, `purge_load.py` and `safe_verdict_load.py` combine those with faults.
+- The planted faults were not run again as a whole.
 
 ## Third part: the gateway, states, media stored once and a lying relay
 

@@ -371,12 +371,17 @@ impl Membership {
                     .get(&grant.id)
                     .filter(|_| revocations.iter().all(is_plain))
                 {
-                    overrides = Self::select_overrides(log, grant, candidates, |index| {
-                        match membership.statuses[&log.records[index].grant].rank < rank {
-                            true => membership.compute_extent(state, index),
-                            false => *junior_extents.entry(index).or_default(),
-                        }
-                    });
+                    overrides =
+                        membership.select_overrides(
+                            log,
+                            grant,
+                            candidates,
+                            |index| match membership.statuses[&log.records[index].grant].rank < rank
+                            {
+                                true => membership.compute_extent(state, index),
+                                false => *junior_extents.entry(index).or_default(),
+                            },
+                        );
                 }
                 // The cutoff of a revocation, such as that of a concurrent lowering, decides only about the work.
                 for other in overrides.iter_mut().filter(|_| !revocations.is_empty()) {

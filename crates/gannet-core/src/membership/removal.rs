@@ -48,6 +48,8 @@ pub(super) struct Candidate {
     pub record_index: usize,
     /// The most that it ends.
     pub max_extent: OverrideExtent,
+    /// For a candidate of a role change that is inherited from an issuer of its link, that link.
+    pub link: Option<GrantId>,
 }
 
 impl Membership {
@@ -71,18 +73,27 @@ impl Membership {
                         candidates.entry(grant.id).or_default().push(Candidate {
                             record_index,
                             max_extent,
+                            link: None,
                         });
                     }
                 }
             }
         }
-        for id in self.role_changes.predecessors.keys() {
-            let indexes = self.list_linker_removals(state, &log.grants[id]);
-            for record_index in indexes {
-                candidates.entry(*id).or_default().push(Candidate {
-                    record_index,
-                    max_extent: OverrideExtent::Operations,
-                });
+        // The issuer of a link can be a role change too, and then has a lower depth.
+        let ids = self.role_changes.predecessors.keys();
+        let mut reissues = Vec::from_iter(ids.map(|id| &log.grants[id]));
+        reissues.sort_unstable_by_key(|grant| (grant.depth, grant.id));
+        for grant in reissues {
+            let link = self.find_first_predecessor(log, grant);
+            let named = self.list_linker_removals(state, grant, link).into_iter();
+            let mut added = Vec::from_iter(named.map(|record_index| Candidate {
+                record_index,
+                max_extent: OverrideExtent::Operations,
+                link: None,
+            }));
+            added.extend(self.list_inherited_candidates(state, &candidates, grant, link));
+            if !added.is_empty() {
+                candidates.entry(grant.id).or_default().extend(added);
             }
         }
         candidates
@@ -153,17 +164,65 @@ impl Membership {
         })
     }
 
-    /// Returns the removals of a linker that exclude each link which `grant` reissues.
-    fn list_linker_removals(&self, state: &RepositoryState, grant: &GrantRecord) -> Vec<usize> {
-        let log = state.get_membership_log();
+    /// Returns the grant from which the role changes that lead to `grant` start.
+    fn find_first_predecessor<'a>(
+        &self,
+        log: &'a MembershipLog,
+        grant: &'a GrantRecord,
+    ) -> &'a GrantRecord {
         let find_predecessor = |grant: &&GrantRecord| {
             let id = self.role_changes.list_predecessors(&grant.id).first()?;
             log.grants.get(id)
         };
-        let first = std::iter::successors(Some(grant), find_predecessor)
-            .take(MAX_LINK_DEPTH)
-            .last();
-        let issuers = state.iter_issuers(first.unwrap_or(grant));
+        let grants = std::iter::successors(Some(grant), find_predecessor);
+        grants.take(MAX_LINK_DEPTH).last().unwrap_or(grant)
+    }
+
+    /// Returns those `candidates` of the issuers of `first_link` that do not name that issuer, and end each link which
+    /// `grant` reissues. The remover may have known `grant`, so they exclude none of its operations.
+    fn list_inherited_candidates(
+        &self,
+        state: &RepositoryState,
+        candidates: &HashMap<GrantId, Vec<Candidate>>,
+        grant: &GrantRecord,
+        first_link: &GrantRecord,
+    ) -> Vec<Candidate> {
+        let mut indexes = Vec::new();
+        for issuer in state.iter_issuers(first_link).take(MAX_REVOCABLE_DEPTH) {
+            for candidate in candidates.get(&issuer.id).into_iter().flatten() {
+                let is_ended =
+                    |link: &GrantRecord| is_link_overridden(state, link, issuer, candidate);
+                if OriginTest::new(state, &self.role_changes, is_ended)
+                    .holds_for_predecessors(grant, 0)
+                {
+                    indexes.push(candidate.record_index);
+                }
+            }
+        }
+        indexes.sort_unstable();
+        indexes.dedup();
+        Vec::from_iter(indexes.into_iter().map(|record_index| Candidate {
+            record_index,
+            max_extent: OverrideExtent::Delegation,
+            link: Some(first_link.id),
+        }))
+    }
+
+    /// Returns whether the link of `candidate` is already decided, and neither a cutoff nor an override ends it.
+    fn is_link_kept(&self, candidate: &Candidate) -> bool {
+        (candidate.link.map(|id| &self.statuses[&id]))
+            .is_some_and(|status| status.is_issued && status.overrides.is_empty())
+    }
+
+    /// Returns the removals that name an issuer of `first_link`, and exclude each link which `grant` reissues.
+    fn list_linker_removals(
+        &self,
+        state: &RepositoryState,
+        grant: &GrantRecord,
+        first_link: &GrantRecord,
+    ) -> Vec<usize> {
+        let log = state.get_membership_log();
+        let issuers = state.iter_issuers(first_link);
         let indexes = (issuers.take(MAX_REVOCABLE_DEPTH))
             .filter(|issuer| issuer.invitation.is_none())
             .flat_map(|issuer| log.list_revocations(&issuer.id));
@@ -237,12 +296,14 @@ impl Membership {
 
     /// Returns the overrides of `grant`. `get_extent` returns what a removal ends, if it counts.
     pub(super) fn select_overrides(
+        &self,
         log: &MembershipLog,
         grant: &GrantRecord,
         candidates: &[Candidate],
         mut get_extent: impl FnMut(usize) -> Option<OverrideExtent>,
     ) -> Vec<Override> {
-        let mut overrides = Vec::from_iter(candidates.iter().filter_map(|candidate| {
+        let candidates = (candidates.iter()).filter(|candidate| !self.is_link_kept(candidate));
+        let mut overrides = Vec::from_iter(candidates.filter_map(|candidate| {
             Some(Override {
                 record_index: candidate.record_index,
                 extent: get_extent(candidate.record_index)?.min(candidate.max_extent),
@@ -375,6 +436,46 @@ fn is_link_excluded(
         }
     }
     false
+}
+
+/// Returns whether `link` descends from `linker` through a grant that `candidate` ends, which is a candidate of `linker`.
+/// It is false if the remover has named `linker`, since [`is_link_excluded`] then applies that cutoff.
+fn is_link_overridden(
+    state: &RepositoryState,
+    link: &GrantRecord,
+    linker: &GrantRecord,
+    candidate: &Candidate,
+) -> bool {
+    let log = state.get_membership_log();
+    let removal = &*log.records[candidate.record_index];
+    let is_named = log.list_revocations(&linker.id).iter().any(|&index| {
+        let other = &log.records[index];
+        other.is_removal()
+            && (state.is_log_ancestor(removal.point, other.point)
+                || state.is_log_ancestor(other.point, removal.point))
+    });
+    let grants = [link].into_iter().chain(state.iter_issuers(link));
+    let chain = Vec::from_iter(grants.take(MAX_REVOCABLE_DEPTH));
+    let position = chain
+        .iter()
+        .position(|grant| grant.issuer == Some(linker.id));
+    let Some(index) = position.filter(|_| !is_named) else {
+        return false;
+    };
+    match candidate.max_extent {
+        OverrideExtent::Unresolved => false,
+        // A lowering also revokes the open device links, which excludes their redemptions.
+        OverrideExtent::Access => {
+            is_beyond_earlier_cutoffs(state, chain[index], removal)
+                || (chain[index].invitation.is_some()
+                    && (chain[..index].last()).is_some_and(|redemption| {
+                        is_beyond_earlier_cutoffs(state, redemption, removal)
+                    }))
+        }
+        OverrideExtent::Delegation | OverrideExtent::Operations => {
+            !removal.keeps(state, log.records[chain[index].record_index].point)
+        }
+    }
 }
 
 /// Returns whether the author of `removal` went on to grant the key at least its role again, directly or by an invitation,

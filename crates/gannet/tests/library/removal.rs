@@ -142,6 +142,31 @@ impl Scenario {
         }
     }
 
+    /// As [`Self::new`], with only the actions that concern [`TABLET`] as the linker of [`NEWCOMER`].
+    fn with_linker_actions() -> Self {
+        let rows = [
+            (ADMIN, Verb::SetRole(Role::Reader), TABLET),
+            (ADMIN, Verb::Remove(Cutoff::Current), TABLET),
+            (LAPTOP, Verb::Remove(Cutoff::Current), TABLET),
+            (TABLET, Verb::Add(Role::Reader), NEWCOMER),
+            (TABLET, Verb::Add(Role::Writer), NEWCOMER),
+            (CREATOR, Verb::SetRole(Role::Reader), TABLET),
+            (CREATOR, Verb::Add(Role::Writer), TABLET),
+            (CREATOR, Verb::SetRole(Role::Writer), ADMIN),
+            (CREATOR, Verb::SetRole(Role::Reader), NEWCOMER),
+            (CREATOR, Verb::SetRole(Role::Admin), NEWCOMER),
+        ];
+        let actions = rows.map(|(actor, verb, target)| Action {
+            actor,
+            verb,
+            target,
+        });
+        Self {
+            actions: actions.into(),
+            ..Self::new()
+        }
+    }
+
     /// Returns the device `number` once it has received `steps`.
     fn create_node<'a>(&self, number: u8, steps: impl IntoIterator<Item = &'a Step>) -> Node {
         let mut node = self.nodes[number as usize].clone();
@@ -218,6 +243,20 @@ impl Scenario {
         })
     }
 
+    /// Runs each `(known_mask, actor, verb, target)` of `rows`, none of which may be refused.
+    fn run_actions(&self, rows: &[(u32, u8, Verb, u8)]) -> Vec<Step> {
+        let mut steps = Vec::new();
+        for &(known_mask, actor, verb, target) in rows {
+            let action = Action {
+                actor,
+                verb,
+                target,
+            };
+            steps.push(self.run_action(&steps, known_mask, action).unwrap());
+        }
+        steps
+    }
+
     /// Iterates over the steps that can follow `steps`.
     fn iter_next_steps(&self, steps: &[Step]) -> impl Iterator<Item = Step> {
         let masks = list_closed_masks(steps).into_iter();
@@ -235,6 +274,22 @@ impl Scenario {
         let counts =
             next_steps.map(|step| self.check_extensions(&[steps, &[step]].concat(), step_count));
         1 + counts.sum::<usize>()
+    }
+
+    /// Checks one history of `step_count` steps per seed.
+    fn check_random_histories(&self, step_count: usize) {
+        let seed_count =
+            std::env::var("GANNET_REMOVAL_SEED_COUNT").map_or(300, |text| text.parse().unwrap());
+        (0..seed_count).into_par_iter().for_each(|seed: u64| {
+            let (mut rng, mut steps) = (ChaCha8Rng::seed_from_u64(seed), Vec::new());
+            while steps.len() < step_count {
+                let masks = list_closed_masks(&steps);
+                let action = self.actions[rng.random_range(0..self.actions.len())];
+                let step = self.run_action(&steps, masks[rng.random_range(0..masks.len())], action);
+                steps.extend(step);
+            }
+            self.check_history(&steps);
+        });
     }
 
     fn check_history(&self, steps: &[Step]) {
@@ -414,6 +469,7 @@ fn may_keep_access(state: &RepositoryState, steps: &[Step], index: usize) -> boo
 }
 
 /// Returns whether only [`TABLET`] has added [`NEWCOMER`], and each such step is concurrent with each removal of the tablet.
+/// A role change adds no member.
 fn is_added_concurrently_by_tablet(steps: &[Step]) -> bool {
     let select_steps = |is_selected: fn(&Action) -> bool| {
         Vec::from_iter((steps.iter().enumerate()).filter(|(_, step)| is_selected(&step.action)))
@@ -421,14 +477,16 @@ fn is_added_concurrently_by_tablet(steps: &[Step]) -> bool {
     let removals =
         select_steps(|action| action.target == TABLET && matches!(action.verb, Verb::Remove(_)));
     !removals.is_empty()
-        && select_steps(|action| action.target == NEWCOMER)
-            .iter()
-            .all(|(index, step)| {
-                step.action.actor == TABLET
-                    && (removals.iter()).all(|(other_index, other)| {
-                        (step.known_mask >> other_index | other.known_mask >> index) & 1 == 0
-                    })
-            })
+        && select_steps(|action| {
+            action.target == NEWCOMER && !matches!(action.verb, Verb::SetRole(_))
+        })
+        .iter()
+        .all(|(index, step)| {
+            step.action.actor == TABLET
+                && (removals.iter()).all(|(other_index, other)| {
+                    (step.known_mask >> other_index | other.known_mask >> index) & 1 == 0
+                })
+        })
 }
 
 /// Returns whether any step may end the access of the device `number`.
@@ -462,19 +520,7 @@ fn removal_is_final_in_every_interleaving_of_two_actions() {
 
 #[test]
 fn removal_is_final_in_random_interleavings_of_five_actions() {
-    let scenario = Scenario::new();
-    let seed_count =
-        std::env::var("GANNET_REMOVAL_SEED_COUNT").map_or(300, |text| text.parse().unwrap());
-    (0..seed_count).into_par_iter().for_each(|seed: u64| {
-        let (mut rng, mut steps) = (ChaCha8Rng::seed_from_u64(seed), Vec::new());
-        while steps.len() < 5 {
-            let masks = list_closed_masks(&steps);
-            let action = scenario.actions[rng.random_range(0..scenario.actions.len())];
-            let step = scenario.run_action(&steps, masks[rng.random_range(0..masks.len())], action);
-            steps.extend(step);
-        }
-        scenario.check_history(&steps);
-    });
+    Scenario::new().check_random_histories(5);
 }
 
 #[test]
@@ -503,6 +549,136 @@ fn removal_keeps_the_cutoff_of_an_earlier_lowering_that_does_not_apply() {
         }
         scenario.check_history(&steps);
     }
+}
+
+#[test]
+fn removal_is_final_in_every_interleaving_of_four_actions_on_a_linker() {
+    let mut scenario = Scenario::new();
+    scenario.actions = Vec::from(
+        [
+            (ADMIN, Verb::SetRole(Role::Reader), TABLET),
+            (ADMIN, Verb::Remove(Cutoff::Current), TABLET),
+            (TABLET, Verb::Add(Role::Writer), NEWCOMER),
+            (CREATOR, Verb::SetRole(Role::Reader), TABLET),
+            (CREATOR, Verb::SetRole(Role::Admin), NEWCOMER),
+        ]
+        .map(|(actor, verb, target)| Action {
+            actor,
+            verb,
+            target,
+        }),
+    );
+    let history_count = scenario.check_extensions(&[], 4);
+    assert!(
+        history_count > 1000,
+        "only {history_count} histories were checked"
+    );
+}
+
+#[test]
+#[ignore = "takes minutes of CPU time"]
+fn removal_is_final_in_every_interleaving_of_four_of_all_actions_on_a_linker() {
+    println!(
+        "{} histories",
+        Scenario::with_linker_actions().check_extensions(&[], 4)
+    );
+}
+
+#[test]
+fn removal_is_final_in_random_interleavings_of_six_actions_on_a_linker() {
+    Scenario::with_linker_actions().check_random_histories(6);
+}
+
+#[test]
+fn removal_keeps_the_operations_under_the_role_change_of_an_excluded_link() {
+    let scenario = Scenario::new();
+    let mut steps = scenario.run_actions(&[
+        (0b000, ADMIN, Verb::SetRole(Role::Reader), TABLET),
+        (0b000, TABLET, Verb::Add(Role::Writer), NEWCOMER),
+        (0b010, CREATOR, Verb::SetRole(Role::Admin), NEWCOMER),
+    ]);
+    let mut newcomer = scenario.nodes[NEWCOMER as usize].clone();
+    newcomer.pull_from(&scenario.create_node(CREATOR, &steps));
+    newcomer.write_file("a", "under the role change");
+    let action = Action {
+        actor: ADMIN,
+        verb: Verb::Remove(Cutoff::Current),
+        target: TABLET,
+    };
+    steps.push(scenario.run_action(&steps, 0b111, action).unwrap());
+
+    let mut creator = scenario.create_node(CREATOR, &steps);
+    creator.pull_from(&newcomer);
+    assert!(!creator.is_member(&newcomer));
+    creator.assert_files(&[("a", "under the role change")]);
+}
+
+#[test]
+fn removal_ends_the_role_change_of_a_link_under_a_concurrent_grant() {
+    let scenario = Scenario::new();
+    let steps = scenario.run_actions(&[
+        (0b0000, ADMIN, Verb::Remove(Cutoff::Current), TABLET),
+        (0b0000, CREATOR, Verb::SetRole(Role::Reader), TABLET),
+        (0b0010, TABLET, Verb::Add(Role::Reader), NEWCOMER),
+        (0b0110, CREATOR, Verb::SetRole(Role::Writer), NEWCOMER),
+    ]);
+    scenario.check_history(&steps);
+}
+
+#[test]
+fn removal_ends_the_role_change_of_a_device_that_a_reissued_link_added() {
+    let scenario = Scenario::new();
+    let steps = scenario.run_actions(&[
+        (0b0000, ADMIN, Verb::Remove(Cutoff::Nothing), LAPTOP),
+        (0b0000, CREATOR, Verb::SetRole(Role::Reader), TABLET),
+        (0b0010, TABLET, Verb::Add(Role::Reader), NEWCOMER),
+        (0b0110, CREATOR, Verb::SetRole(Role::Writer), NEWCOMER),
+    ]);
+    scenario.check_history(&steps);
+    let node = scenario.create_node(CREATOR, &steps);
+    assert!(!node.is_member(&scenario.nodes[NEWCOMER as usize]));
+}
+
+#[test]
+fn removal_keeps_the_role_change_of_a_link_that_its_author_knew() {
+    let scenario = Scenario::new();
+    for linker_role in [Role::Reader, Role::Admin] {
+        for role in [Role::Reader, Role::Admin] {
+            // A lowering of the linker has already lowered the link.
+            let is_lowered = (linker_role, role) == (Role::Reader, Role::Reader);
+            for known_mask in [0b001, 0b111].into_iter().take(2 - usize::from(is_lowered)) {
+                let steps = scenario.run_actions(&[
+                    (0b000, TABLET, Verb::Add(Role::Writer), NEWCOMER),
+                    (0b001, ADMIN, Verb::SetRole(linker_role), TABLET),
+                    (0b011, ADMIN, Verb::Remove(Cutoff::Current), TABLET),
+                    (known_mask, CREATOR, Verb::SetRole(role), NEWCOMER),
+                ]);
+                scenario.check_history(&steps);
+                let state = scenario.create_node(CREATOR, &steps).get_state();
+                let key = scenario.nodes[NEWCOMER as usize].get_key().signing;
+                assert_eq!(
+                    find_active_grant(&state, &key).map(|grant| grant.role),
+                    Some(role),
+                    "linker_role {linker_role:?}, known_mask {known_mask:#b}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn lowering_keeps_a_link_that_another_removal_of_its_linker_kept() {
+    let scenario = Scenario::new();
+    let steps = scenario.run_actions(&[
+        (0b00000, ADMIN, Verb::Remove(Cutoff::Current), TABLET),
+        (0b00000, CREATOR, Verb::SetRole(Role::Reader), TABLET),
+        (0b00010, CREATOR, Verb::SetRole(Role::Writer), TABLET),
+        (0b00110, TABLET, Verb::Add(Role::Writer), NEWCOMER),
+        (0b01110, CREATOR, Verb::Remove(Cutoff::Current), TABLET),
+        (0b11111, CREATOR, Verb::SetRole(Role::Reader), NEWCOMER),
+    ]);
+    let node = scenario.create_node(CREATOR, &steps);
+    assert!(node.is_member(&scenario.nodes[NEWCOMER as usize]));
 }
 
 #[test]

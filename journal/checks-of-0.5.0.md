@@ -46,7 +46,7 @@ A development build with the fixes of access15-1, review15-1 and purge15-3 had o
 | The theft simulation (500); `--file-sets` (300) | 920000000 | **Two mixed sets**, also on a9bc2f69: 920000002 on Windows, and 920000133 on FAT. Neither was traced to a listed bug. |
 
 - **power15-1 is open, and has no script.** With `gateway --power-loss --bucket` and seed 18100, a device published an empty `NAME.conflict-ID.jpg` that nobody had written, after two disk errors and several power losses.
-  No version was lost. A recovery probably took a torn staged file for a displaced edit. That is not confirmed, and the three fixes change no path of a single file's recovery.
+  No version was lost. Three repetitions of that seed on a9bc2f69 passed, as did scenarios with one fault in a checkout and then power loss. A recovery probably took a torn staged file for a displaced edit. That is not confirmed, and the three fixes change no path of a single file's recovery.
 - With `field` and seed 18001, `verify` on a compacted device of 0.4.0 reported a version as lost whose working file its user had just overwritten. It was not traced further.
 
 ### Finds

@@ -15,7 +15,7 @@ The bucket is SeaweedFS on loopback, behind a proxy that adds 100 ms to each req
 |---|---|---|---|---|
 | A push at p50, in three runs | No bucket | 5.2 to 8.6 ms, against 6.5 to 7.8 without; with a file 19 to 24, against 13 to 22 | The same | It makes no request. |
 | A cold file | | A photograph takes 1 request. 260 MB take 1.8 s, against 0.9 s from the cache. | 2, then the link's rate | |
-| Writes per GB, for equal repositories; by Zipf's law | | 36; 44, of which 9 for history are computed | Under 50 | |
+| Writes per GB, for equal repositories; by Zipf's law | | 36; 44, of which 9 for history are computed. The 44 were not measured again. | Under 50 | |
 | From the start on an empty machine until a repository of 20 GB is cloned, in a bucket of 80; 800 TB | 10 hours or more | 4.1 to 4.3; 9.3 to 10.1 s | 60 s, whatever the total | |
 | The same for a repository of 1 TB | | 42 to 43 s | 60 s | Missed above about 1.4 TB. The index has one writer. |
 | The same while 5,000 daemons ask for all of 18.7 GB of history | | Up to 266 s | 60 s | **Missed.** The log has one writer, and requests are served in order. |

@@ -75,7 +75,10 @@ async fn forward_datagrams(inner: Arc<UdpSocket>, server: SocketAddr) -> io::Res
                 } else {
                     Ipv6Addr::UNSPECIFIED.into()
                 };
-                let outer = Arc::new(UdpSocket::bind((unspecified, 0)).await?);
+                // Without a free descriptor or port, the datagram is lost until associations have ended.
+                let Ok(outer) = UdpSocket::bind((unspecified, 0)).await.map(Arc::new) else {
+                    continue;
+                };
                 associations.retain(|_, socket| socket.strong_count() > 0);
                 associations.insert(client, Arc::downgrade(&outer));
                 tokio::spawn(forward_replies(outer.clone(), inner.clone(), client));

@@ -10,7 +10,7 @@ use gannet_core::{
 
 use crate::{PackError, authentication::AuthenticationKey};
 
-/// The longest pack. It is built in memory and uploaded with one request.
+/// The longest pack. For a bucket, it is built in memory and uploaded with one request.
 pub const MAX_PACK_BYTES: u64 = 1 << 30;
 
 pub(crate) const PACK_DIRECTORY: &str = "packs";
@@ -105,6 +105,12 @@ impl PackBuilder {
         self.trailer.entries.push(PackEntry { id, offset, length });
         self.parts.push(content);
         offset
+    }
+
+    /// Removes and returns the entries' content, for a caller that streams the object. The trailer keeps the
+    /// entries, and [`Self::seal`] returns only the parts that follow the drained ones.
+    pub fn drain_parts(&mut self) -> impl Iterator<Item = Bytes> {
+        self.parts.drain(..)
     }
 
     /// Sets the trailer's opaque bytes.

@@ -15,7 +15,7 @@ use gannet_core::{RepositoryId, generate_random};
 use gannet_pack::{AuthenticationKey, PackBuilder, PackError, PackInfo, PackKind, Trailer};
 use gannet_platform::{FileExt, filesystem, is_media_error, sync_directory};
 
-use crate::location::PackLocation;
+use crate::location::{PackLocation, PackUpload};
 
 const ROOT_NAME: &str = "sealed";
 const UPLOAD_DIRECTORY_NAME: &str = "uncommitted";
@@ -25,6 +25,17 @@ const WRITE_BUFFER_BYTES: usize = 64 << 10;
 
 pub struct PackDirectory {
     root: PathBuf,
+}
+
+/// Streams a pack to its file in the upload directory.
+struct FileUpload<'a> {
+    directory: &'a PackDirectory,
+    number: u64,
+    path: PathBuf,
+    /// Created by the first write.
+    writer: Option<BufWriter<File>>,
+    /// Whether the file exists and is not durable yet. Dropping the upload then deletes it.
+    is_incomplete: bool,
 }
 
 impl PackDirectory {
@@ -84,8 +95,9 @@ impl PackDirectory {
         (self.root.join(pack.repository.to_string())).join(format_name(pack))
     }
 
-    fn get_upload_path(&self, pack: &PackInfo) -> PathBuf {
-        (self.root.join(UPLOAD_DIRECTORY_NAME)).join(format_name(pack))
+    /// The name lacks the trailer's length, which is unknown when the file is created.
+    fn get_upload_path(&self, number: u64) -> PathBuf {
+        (self.root.join(UPLOAD_DIRECTORY_NAME)).join(format!("{number:016x}"))
     }
 
     /// Durably creates the directory of `path`, but not the volume's, which may be unmounted.
@@ -101,26 +113,70 @@ impl PackDirectory {
     }
 }
 
+impl FileUpload<'_> {
+    fn write_parts(
+        &mut self,
+        parts: impl IntoIterator<Item = Bytes>,
+    ) -> io::Result<&mut BufWriter<File>> {
+        let writer = match self.writer.take() {
+            Some(writer) => writer,
+            None => {
+                self.directory.create_parent(&self.path)?;
+                let file = File::create_new(&self.path)?;
+                self.is_incomplete = true;
+                BufWriter::with_capacity(WRITE_BUFFER_BYTES, file)
+            }
+        };
+        let writer = self.writer.insert(writer);
+        (parts.into_iter()).try_for_each(|part| writer.write_all(&part))?;
+        Ok(writer)
+    }
+}
+
+impl PackUpload for FileUpload<'_> {
+    fn write_entries(&mut self, builder: &mut PackBuilder) -> Result<(), PackError> {
+        (self.write_parts(builder.drain_parts()).map(drop))
+            .map_err(|error| describe_failure("write", &self.path)(error))
+    }
+
+    fn finish_upload(mut self: Box<Self>, builder: &PackBuilder) -> Result<PackInfo, PackError> {
+        let (pack, parts) = builder.seal(self.number, &CHECKSUM_KEY);
+        let result = self.write_parts(parts).and_then(|writer| {
+            writer.flush()?;
+            gannet_platform::sync_file(writer.get_ref())
+        });
+        result.map_err(describe_failure("write", &self.path))?;
+        self.is_incomplete = false;
+        Ok(pack)
+    }
+}
+
+impl Drop for FileUpload<'_> {
+    fn drop(&mut self) {
+        // Closes the file without flushing the buffer.
+        drop(self.writer.take().map(BufWriter::into_parts));
+        if self.is_incomplete {
+            // If this fails, the next round deletes the file.
+            drop(fs::remove_file(&self.path));
+        }
+    }
+}
+
 impl PackLocation for PackDirectory {
-    fn upload(&self, builder: &PackBuilder) -> Result<PackInfo, PackError> {
+    fn start_upload(&self) -> Box<dyn PackUpload + '_> {
         // The numbers ascend, and an older copy of the volume has none of the later ones.
         let seconds = SystemTime::UNIX_EPOCH
             .elapsed()
             .unwrap_or_default()
             .as_secs();
         let number = (seconds << 30 | generate_random::<u64>() >> 34) & i64::MAX as u64;
-        let (pack, parts) = builder.seal(number, &CHECKSUM_KEY);
-        let path = self.get_upload_path(&pack);
-        let write = || {
-            self.create_parent(&path)?;
-            let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, File::create_new(&path)?);
-            let result = (parts.iter().try_for_each(|part| writer.write_all(part)))
-                .and_then(|()| gannet_platform::sync_file(&writer.into_inner()?));
-            // If this fails too, the next start deletes the file.
-            result.inspect_err(|_| drop(fs::remove_file(&path)))
-        };
-        write().map_err(describe_failure("write", &path))?;
-        Ok(pack)
+        Box::new(FileUpload {
+            directory: self,
+            number,
+            path: self.get_upload_path(number),
+            writer: None,
+            is_incomplete: false,
+        })
     }
 
     fn commit(&self, packs: &[PackInfo]) -> Result<(), PackError> {
@@ -131,7 +187,7 @@ impl PackLocation for PackDirectory {
                 if directories.insert(self.root.join(pack.repository.to_string())) {
                     self.create_parent(&path)?;
                 }
-                match fs::rename(self.get_upload_path(pack), &path) {
+                match fs::rename(self.get_upload_path(pack.number), &path) {
                     Err(_) if path.exists() => Ok(()),
                     result => result,
                 }
@@ -143,7 +199,7 @@ impl PackLocation for PackDirectory {
     }
 
     fn delete(&self, packs: &[PackInfo]) -> Result<(), PackError> {
-        let list_paths = |pack| [self.get_upload_path(pack), self.get_path(pack)];
+        let list_paths = |pack: &PackInfo| [self.get_upload_path(pack.number), self.get_path(pack)];
         delete_files(packs.iter().flat_map(list_paths))
     }
 
@@ -222,4 +278,23 @@ fn skip_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 fn describe_failure(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> PackError {
     move |error| PackError::Unavailable(format!("cannot {action} {}: {error}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn dropping_an_unfinished_upload_deletes_its_file() {
+        let volume = tempfile::tempdir().unwrap();
+        let directory = PackDirectory::new(volume.path());
+        let list_uploads = || list_names(&directory.root.join(UPLOAD_DIRECTORY_NAME)).unwrap();
+        let mut builder = PackBuilder::new(RepositoryId([1; 32]), PackKind::Content);
+        builder.add_entry([2; 32], Bytes::from_static(b"content"));
+        let mut upload = directory.start_upload();
+        upload.write_entries(&mut builder).unwrap();
+        assert_eq!(list_uploads().len(), 1);
+        drop(upload);
+        assert_eq!(list_uploads(), Vec::<String>::new());
+    }
 }

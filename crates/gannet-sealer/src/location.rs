@@ -6,10 +6,19 @@ use bytes::Bytes;
 use gannet_pack::{Catalog, PackBuilder, PackError, PackInfo, PackKind, Trailer};
 use gannet_store::blocks::sealed::SealedPack;
 
+/// The upload of one pack. Dropping it unfinished stores nothing.
+pub trait PackUpload {
+    /// Writes the entries of `builder` and frees their content, if the location supports streaming.
+    fn write_entries(&mut self, builder: &mut PackBuilder) -> Result<(), PackError>;
+
+    /// Stores the pack durably. It is deleted after the next start, unless it is committed.
+    fn finish_upload(self: Box<Self>, builder: &PackBuilder) -> Result<PackInfo, PackError>;
+}
+
 /// The methods of [`Catalog`] that a volume has too.
 pub trait PackLocation: Send + Sync {
-    /// Stores a pack durably. It is deleted after the next start, unless it is committed.
-    fn upload(&self, builder: &PackBuilder) -> Result<PackInfo, PackError>;
+    /// Starts an upload, without any I/O.
+    fn start_upload(&self) -> Box<dyn PackUpload + '_>;
 
     /// Makes uploaded packs count. After an error it can be repeated.
     fn commit(&self, packs: &[PackInfo]) -> Result<(), PackError>;
@@ -28,9 +37,20 @@ pub trait PackLocation: Send + Sync {
     fn confirm_read_error(&self, pack: &PackInfo) -> Result<(), PackError>;
 }
 
-impl PackLocation for Catalog {
-    fn upload(&self, builder: &PackBuilder) -> Result<PackInfo, PackError> {
+impl PackUpload for &Catalog {
+    /// An object is one request, which may be repeated, so `builder` keeps the content.
+    fn write_entries(&mut self, _builder: &mut PackBuilder) -> Result<(), PackError> {
+        Ok(())
+    }
+
+    fn finish_upload(self: Box<Self>, builder: &PackBuilder) -> Result<PackInfo, PackError> {
         self.upload(builder)
+    }
+}
+
+impl PackLocation for Catalog {
+    fn start_upload(&self) -> Box<dyn PackUpload + '_> {
+        Box::new(self)
     }
 
     fn commit(&self, packs: &[PackInfo]) -> Result<(), PackError> {

@@ -110,42 +110,54 @@ impl Shared {
 
     /// Uploads the blocks of `task` that still exist: data blocks, then previews, then manifests and deltas.
     fn write_pack(&self, task: &Task) -> Result<Option<WrittenPack>, SealError> {
-        let [mut data, mut previews, mut tail] = [const { Vec::new() }; 3];
-        let mut add_block = |block: VerifiedBlock, is_preview| match block.as_bytes().first() {
-            Some(1..) => tail.push(block),
-            _ if is_preview => previews.push(block),
-            _ => data.push(block),
-        };
+        let mut source_blocks = Vec::new();
         for source in &task.sources {
             self.check_running()?;
             let content = self.read_pack(source)?;
             if source.has_garbage() && !content.lost_ids.is_empty() {
                 self.store.remove_lost_blocks(source, &content.lost_ids)?;
             }
-            (content.blocks.into_iter()).for_each(|block| add_block(block, false));
+            source_blocks.extend(content.blocks);
         }
+        let location = self.get_location(task.volume)?;
+        let record_failure = |_: &PackError| _ = self.failed_volumes.lock().insert(task.volume);
+        let mut upload = location.start_upload();
+        let mut builder = PackBuilder::new(task.repository, PackKind::Content);
+        let (mut entries, mut ids) = (Vec::new(), BTreeSet::new());
+        let mut append_block = |builder: &mut PackBuilder, block: VerifiedBlock| {
+            if !ids.insert(block.get_id()) {
+                return Ok(());
+            }
+            let offset = builder.add_entry(block.get_id().0, block.as_bytes().clone());
+            entries.push(SealedEntry::from_block(&block, offset));
+            upload.write_entries(builder).inspect_err(record_failure)
+        };
+        // Data blocks are appended as they are read, so a volume's pack is never in memory as a whole.
+        let (mut previews, mut tail) = (Vec::new(), Vec::new());
+        let mut add_block = |block: VerifiedBlock, is_preview| {
+            match block.as_bytes().first() {
+                Some(1..) => tail.push(block),
+                _ if is_preview => previews.push(block),
+                _ => append_block(&mut builder, block)?,
+            }
+            Ok::<_, PackError>(())
+        };
+        (source_blocks.into_iter()).try_for_each(|block| add_block(block, false))?;
         for (id, is_preview) in &task.spooled {
             self.check_running()?;
             if let Some(block) = self.store.read_local_block(&task.repository, id)? {
-                add_block(block, *is_preview);
+                add_block(block, *is_preview)?;
             }
         }
-        let mut builder = PackBuilder::new(task.repository, PackKind::Content);
-        let (mut entries, mut ids, mut tail_offset) = (Vec::new(), BTreeSet::new(), 0);
-        for section in [data, previews, tail] {
-            tail_offset = builder.get_data_length();
-            for block in section.iter().filter(|block| ids.insert(block.get_id())) {
-                let offset = builder.add_entry(block.get_id().0, block.as_bytes().clone());
-                entries.push(SealedEntry::from_block(block, offset));
-            }
-        }
+        (previews.into_iter()).try_for_each(|block| append_block(&mut builder, block))?;
+        let tail_offset = builder.get_data_length();
+        (tail.into_iter()).try_for_each(|block| append_block(&mut builder, block))?;
         if entries.is_empty() {
             return Ok(None);
         }
         builder.set_metadata(tail_offset.to_le_bytes().to_vec());
         self.check_running()?;
-        let info = self.get_location(task.volume)?.upload(&builder);
-        let info = info.inspect_err(|_| _ = self.failed_volumes.lock().insert(task.volume))?;
+        let info = upload.finish_upload(&builder).inspect_err(record_failure)?;
         let pack = SealedPack {
             entry_count: entries.len() as u64,
             ..describe_pack(&info, task.volume, tail_offset)

@@ -22,8 +22,6 @@ These counts are from a loaded machine.
 | Its CPU ms at the sender; the receiver | | | 4.2; 2.6 | 7.8; 6.0 | 5.6; 4.2 |
 | Million instructions of a first commit of 20,000 files | One query for a removed record per new file (171) | Skipped while that table is empty | 3,643 | 3,973 | 3,736 |
 | | Sorting every file's ancestors for each flush (96) | Only the first of adjacent siblings is listed (20) | | | |
-| Million instructions of an unchanged `sync --all` of 60 repositories | The report rebuilt each evicted tree with the caller's handle, and opened its seal again (59). 0.4.0 does so too, so this offsets the larger schema, whose cost stays. | An evicted worker's handle moves its keyring to the caller's | 327 | 392 | 336 |
-| Its CPU ms for 300 repositories, median of three runs. **The gain is within the noise, and the regression stays.** | | | 884 | 1,037 | 1,003 |
 
 ## Not fixed, worst first
 
@@ -31,9 +29,9 @@ The counts and profiles in the second column are of builds near `6283c9bc`, on a
 
 | Regression in the final pass | What stands in the way |
 |---|---|
-| A relay that took 1 GB: RSS 62 to 295 MB, CPU 3.6 to 5.1 s | [Sealing](sealed-content.md) reads and writes the content again. After an upload of 400 MB, an idle relay spent 0.8 CPU s on it, and its anonymous memory went from 40 to 303 MB and stayed there. Sealing is what a bucket and a rebuild need. The memory is probably freed buffers that the allocator keeps. `malloc_trim` was not tried, since it locks the arenas of a serving relay. |
+| A relay that took 1 GB: CPU 3.6 to 5.1 s | [Sealing](sealed-content.md) reads and writes the content again, which a bucket and a rebuild need. Its RSS of 295 MB, against 62, [was fixed afterwards](relay-memory-of-sealing.md). |
 | Wall time of media: a push of 150 files 1.3 to 4.1 s and their clone 1.5 to 2.9 s; for 1 GB, `cat` 1.8 to 4.4 s, `compact` 0.5 to 1.3 s and `restore` 1.1 to 1.7 s | The relays seal on the disk that all cases share. With each case alone (the last table), only `compact` is a regression in the device's CPU time. Pushes and clones then take 19% to 33% longer at the median, and the other steps at most 17%. Sealing is the likely cause, but no run had the relay on its own disk. `cat` writes to tmpfs, and its doubled CPU time also appeared in one 0.4.0 run of each pass. Three more runs of the media cases on a loaded machine did not reproduce it: `cat` took 2.85, 2.58 and 2.52 CPU s in 0.4.0, and 2.31, 2.52 and 2.80 in `a9bc2f69`. The commit of 150 files took 1.25, 1.39 and 1.03, against 1.13, 1.17 and 1.21. Both binaries have the same profile: BLAKE3 is 21% to 24%, followed by the kernel's copies in `cat` and by chunking in the commit. What doubled the time in the full pass is still unknown. |
-| 300 repositories, unchanged `sync --all`: 1.07 to 1.53 s, and 47 to 64 MB | Only 16 stay open, so each directory's state is opened twice, as in 0.4.0. That schema grew from 8 to 22 objects. Of 58 million added instructions for 60 repositories, 41 are SQLite's parser, and the reads of a young log went from 39 to 74. One pass for both commit and checkout would save the second opening, which is 10% of the instructions, but would delay the first flight. No schema statement runs at a current version, and the 138 connections (0.4.0: 131) are 120 for the states and 18 for the device's databases. Loading their schemas takes 77 million instructions for 42, and only fewer tables or fewer openings would reduce that. |
+| 300 repositories, unchanged `sync --all`: 1.07 to 1.53 s, and 47 to 64 MB | Only 16 stay open, so each directory's state is opened twice, as in 0.4.0. That schema grew from 8 to 22 objects. Of 58 million added instructions for 60 repositories, 41 are SQLite's parser, and the reads of a young log went from 39 to 74. One pass for both commit and checkout would save the second opening, which is 10% of the instructions, but would delay the first flight. No schema statement runs at a current version, and the 138 connections (0.4.0: 131) are 120 for the states and 18 for the device's databases. Loading their schemas takes 77 million instructions for 42, and only fewer tables or fewer openings would reduce that. **Tried and not shipped** ([the patch](shared-keyring.patch)): an evicted worker passes its keyring to the report. That took 336 million instructions for 392 (0.4.0: 327), but the CPU time of 300 repositories fell only from 1,037 to 1,003 ms, which is noise. |
 | Commands on five files: up to 13 ms more, and 2 to 7 MB | The binary grew from 58 to 77 MB, with 71,000 relocations for 51,000: `--version` has 642 page faults for 527. The growth is spread over all crates and their generic code. The block index's schema grew from 34 to 68 objects, which each connection parses. An unchanged sync takes 18.2 million instructions for 13.9, and 3.0 of the added 4.3 are that parser. Separate databases for the relay's tables would need a migration. |
 | `verify` of 100,000 files: 0.75 to 1.05 s | It now also compares the status with its full computation, which reads every record and tree entry once more. For 5,000 files, that check is 64 of the 75 million added instructions (255 to 329). It detects a wrong feed cursor, so it stays. |
 | First commit of 100,000 files: 4.7 to 5.9 s, CPU 5.6 to 6.4 s | It compresses each file of 1 to 4 KiB once more, to decide whether it becomes a block, so that a later save does not wait for the import. That is 14% of the instructions. **Tried and rejected:** skipping the compression if the entropy of the byte histogram predicts under 1 KiB. For 5,000 files, it took 877 million instructions for 984 (0.4.0: 840). But the estimate is no upper bound: zstd needs 269 bytes for 1,024 random bytes of two values, for an estimate of 165. It could therefore leave files inline that now become blocks. The code and its failing test are on the branch `timing-entropy-estimate`. |

@@ -76,7 +76,7 @@ One line is appended to another file. CPU ms of a new process, five runs each, r
 | | `commit` | `sync` | `status` |
 |---|---|---|---|
 | As released | 82 to 84 | 164 to 170 | 88 to 91 |
-| An attempt: the file of outcomes has each view's digest, and the cursor up to which nothing needs a merge is stored | 51 to 61 | 62 to 79 | 56 to 71 |
+| [An attempt](stored-views.patch): the file of outcomes has each view's digest, and the cursor up to which nothing needs a merge is stored | 51 to 61 | 62 to 79 | 56 to 71 |
 | Beside 4,000 unmerged files | 19 to 22 | 30 to 34 | 23 to 28 |
 
 **The goal is missed, and the attempt is not in the release.** It reads no view's description, but still parses all outcomes (21% of the sync) and builds an entry for each view (24%), so the cost stays linear.

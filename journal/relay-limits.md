@@ -102,4 +102,3 @@ That is about 100 writes per GB, and above the goal, which counts a month: see [
 
 ## Open
 
-- After sealing 400 MB, an idle relay keeps about 300 MB of freed buffers in the allocator. `malloc_trim` after each round was not tried, since it locks arenas of a heap of gigabytes.

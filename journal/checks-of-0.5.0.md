@@ -41,7 +41,7 @@ A development build with the fixes of access15-1, review15-1 and purge15-3 had o
 
 | Check | Seeds from | Result |
 |---|---|---|
-| 120 histories that change the roles of added devices | 3000 | 16 gave access on a9bc2f69, and **2** with the fix. In both, an admin's device had added the other, which is a stated limit of that fix. No earlier member lost access. |
+| 120 histories that change the roles of added devices | 3000 | 16 gave access on a9bc2f69, and **2** with the fix. In both, an admin's device had added the other, which stays open as access15-2. No earlier member lost access. |
 | `gannet-check`: 7 fleets, 4 of them mixed, with 1,213 kills and 512 power losses | 18000, 18100, 18200 | **Two failed**, below |
 | The theft simulation (500); `--file-sets` (300) | 920000000 | **Two mixed sets**, also on a9bc2f69: 920000002 on Windows, and 920000133 on FAT. Neither was traced to a listed bug. |
 
@@ -57,6 +57,7 @@ A development build with the fixes of access15-1, review15-1 and purge15-3 had o
 | [stall14-1](bugs/stall14-1.md): a purged delta counted as unsent | `gateway --power-loss`, seeds 15010 and 15051; then 15 random histories with no fault | Fixed |
 | [purge15-1](bugs/purge15-1.md): a purge left the blocks of an eviction that a fault had hit | `--power-loss`, seeds 15840 and 16001 | Fixed. **Open** after an eviction by 0.4.0 |
 | access15-1: a concurrent role change kept a device that a removed one had added | `removal_load.py` | Fixed after a9bc2f69 |
+| access15-2: the same if the removed device is an admin | Its fix's check | **Open** |
 | sim15-19: on exFAT, a save during an update can leave a mixed shapefile | The directory simulation | **Open** |
 | power15-1: an empty conflict copy after power loss | Above | **Open** |
 | rebuild15-1: after another encoder, a bundle lacks compacted files, and `status` reports false losses | Below | **Open** |

@@ -135,6 +135,19 @@ fn late_content_seeds_lose_no_record_behind_an_intermediate_version() {
     assert!((counters.iter()).any(|(name, _)| name == "checkout: intermediate version"));
 }
 
+/// An expected failure; see `docs/known-issues.md`. A change of the simulation or of the product's calls can also end it.
+#[test]
+#[cfg(target_os = "linux")]
+fn open_file_set_seeds_still_mix_versions() {
+    for seed in [920_000_002, 920_000_133] {
+        let result = gannet_sim::run_file_set_seed(seed, false);
+        assert!(
+            matches!(result, Err(gannet_sim::Violation::MixedFileSet { .. })),
+            "seed {seed} no longer mixes a set; remove it here and from docs/known-issues.md"
+        );
+    }
+}
+
 #[test]
 fn file_set_seeds_mix_no_versions() {
     let counters = gannet_sim::run_seeds(0..30, gannet_sim::run_file_set_seed)

@@ -31,3 +31,11 @@ And none moves a whole directory that has a file open for reading, an outside ha
 
 The whole script still takes about 30 minutes, against a goal of 15. Its builds take 12 and the process tests 4.5, and the regression scripts 6 on idle cores. Running the suites side by side was not adopted:
 it saves at most the shorter ones' time, and these failures show what a change of load does.
+
+These came later, and nobody reviewed them.
+
+| Test | Cause | Change |
+|---|---|---|
+| Any regression script with a relay, once in about 1,400 | The relay's port 0 became the free port that was chosen for its metrics. | That port is outside the kernel's range. |
+| `commit_of_an_append_reads_the_log_once_whether_it_is_open_or_closed`, 2 of 24 runs | Its bound of 1.5 times the file was at the edge of the correct cost, 1.41 to 1.48 in 72 commits, and longer write-ahead logs added 0.03. | Those logs are subtracted, and the bound is 1.6. That is looser, and still fails a second read of the file or of its stored version. |
+| `returning_device_delivers_each_version_in_one_sync_without_the_purged_base`, once at a load average of 80, and in none of 70 repeats | Unknown. A device listed a received file as not held by a relay, which errs on the safe side. | None |

@@ -85,14 +85,22 @@ fn commit_does_not_read_the_seals_of_earlier_removals() {
     assert!(after < before + 300_000, "{before} bytes, then {after}");
 }
 
-/// Runs `gannet commit`, and returns the bytes that it read.
+/// Runs `gannet commit`, and returns the bytes that it read. SQLite first reads each write-ahead log once, whose
+/// length depends on the earlier commands, so that is subtracted.
 fn measure_commit_reads(device: &Device) -> u64 {
+    let log_paths = [
+        device.home.join("blocks/blocks.sqlite-wal"),
+        device.directory.join(".gannet/state.sqlite-wal"),
+    ];
+    let log_bytes: u64 = (log_paths.iter())
+        .map(|path| fs::metadata(path).map_or(0, |metadata| metadata.len()))
+        .sum();
     let commit = device.spawn(&["commit"]);
     let id = WaitId::Pid(Pid::from_raw(commit.get_id() as i32).unwrap());
     waitid(id, WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).unwrap();
     let read_bytes = count_read_bytes(&commit);
     commit.wait().assert_status(0);
-    read_bytes
+    read_bytes - log_bytes
 }
 
 fn generate_table(row_count: u64) -> String {
@@ -124,8 +132,9 @@ fn commit_of_an_append_reads_the_log_once_whether_it_is_open_or_closed() {
         std::io::Write::write_all(log.as_mut().unwrap(), b"new,line,here\n").unwrap();
         log.take_if(|_| !is_open);
         let read_bytes = measure_commit_reads(&alice);
+        // One read of the log and of its stored version is 1.4 to 1.5 times its length. A second read of either exceeds 1.75.
         assert!(
-            read_bytes < table.len() as u64 * 3 / 2,
+            read_bytes < table.len() as u64 * 8 / 5,
             "{read_bytes} bytes"
         );
         sync_all(&[&alice, &bob]);

@@ -39,3 +39,4 @@ These came later, and nobody reviewed them.
 | Any regression script with a relay, once in about 1,400 | The relay's port 0 became the free port that was chosen for its metrics. | That port is outside the kernel's range. |
 | `commit_of_an_append_reads_the_log_once_whether_it_is_open_or_closed`, 2 of 24 runs | Its bound of 1.5 times the file was at the edge of the correct cost, 1.41 to 1.48 in 72 commits, and longer write-ahead logs added 0.03. | Those logs are subtracted, and the bound is 1.6. That is looser, and still fails a second read of the file or of its stored version. |
 | `returning_device_delivers_each_version_in_one_sync_without_the_purged_base`, once at a load average of 80, and in none of 70 repeats | Unknown. A device listed a received file as not held by a relay, which errs on the safe side. | None |
+| `slow_commit_ends_deletion_window.py`, beside builds | It delays a `syncfs`, which a commit calls only while the machine has few dirty pages. | It mounts its own `/proc/meminfo`. |

@@ -8,6 +8,9 @@ strace delays its `syncfs` by 61 s, as a busy disk does. --control has no delay.
 from network_driver import *
 
 root = set_up()
+# A commit calls `syncfs` only while the machine has few dirty pages.
+(root / "meminfo").write_text("MemTotal: 8000000 kB\nDirty: 0 kB\nWriteback: 0 kB\n")
+subprocess.run(["mount", "--bind", root / "meminfo", "/proc/meminfo"], check=True)
 laptop = Device(root, "laptop")
 laptop.run("init", laptop.directory)
 for index in range(500):

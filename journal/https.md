@@ -61,5 +61,5 @@ conversion, and both it and ed25519-dalek advise separate keys where possible. N
 
 ## The limit, with more seeds
 
-Seeds 310 to 312 met the limit in both groups on idle cores ([figures](../docs/performance.md#transport)). The airport's margin is thin where a lost SYN, which costs 2.1 s, meets no large catch-up in the baseline.
+Seeds 310 to 312 met the limit in both groups on idle cores ([figures](../docs/performance.md#links)). The airport's margin is thin where a lost SYN, which costs 2.1 s, meets no large catch-up in the baseline.
 Seeds 302 to 304 ran with the earlier code on a machine at six times its capacity. There the proxy group missed once, with 1,568 against 1,072 ms.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Prints the figures of the Files section of docs/performance.md.
+# Times commands on large and on many files. journal/figures-of-0.1.0.md has the method.
 # Usage: measure-files.sh GANNET SCRATCH_DIRECTORY git|large|many|transfer
 # Prefix it with `taskset -c 0,1` for the two-core figures. It needs git, GNU time and up to 17 GB.
 set -euo pipefail

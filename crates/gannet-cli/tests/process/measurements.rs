@@ -1,4 +1,4 @@
-//! The measurements of `docs/performance.md` that take whole `gannet` processes. They check their
+//! The measurements that take whole `gannet` processes. They check their
 //! results and print figures, and assert no speed. They read `/proc`, so they need Linux:
 //! `cargo test --release --test process -- --ignored --nocapture --test-threads 1 measurements`
 

@@ -1,4 +1,4 @@
-//! Measures the stores with a cold page cache. `docs/performance.md` has the commands and the results.
+//! Measures the stores with a cold page cache. `journal/figures-of-0.1.0.md` has the commands and the results.
 //!
 //! Usage: `measure history|blocks PHASE DIRECTORY [COUNT]`
 

@@ -1,4 +1,4 @@
-//! Generates device homes and times the library on them. `docs/performance.md` has the commands.
+//! Generates device homes and times the library on them. `journal/figures-of-0.1.0.md` has the commands.
 
 mod generate;
 mod timing;

@@ -45,9 +45,35 @@ A development build with the fixes of access15-1, review15-1 and purge15-3 had o
 | `gannet-check`: 7 fleets, 4 of them mixed, with 1,213 kills and 512 power losses | 18000, 18100, 18200 | **Two failed**, below |
 | The theft simulation (500); `--file-sets` (300) | 920000000 | **Two mixed sets**, also on a9bc2f69: 920000002 on Windows, and 920000133 on FAT. Neither was traced to a listed bug. |
 
-- **power15-1 is open, and has no script.** With `gateway --power-loss --bucket` and seed 18100, a device published an empty `NAME.conflict-ID.jpg` that nobody had written, after two disk errors and several power losses.
-  No version was lost. Three repetitions of that seed on a9bc2f69 passed, as did scenarios with one fault in a checkout and then power loss. A recovery probably took a torn staged file for a displaced edit. That is not confirmed, and the three fixes change no path of a single file's recovery.
-- With `field` and seed 18001, `verify` on a compacted device of 0.4.0 reported a version as lost whose working file its user had just overwritten. It was not traced further.
+#### Seed 18100: power15-1, which is open
+
+With `gateway --power-loss --bucket`, a device published an empty `NAME.conflict-ID.jpg` that nobody had written, after two disk errors and several power losses.
+Three repetitions of that seed on a9bc2f69 passed, as did scenarios with one fault in a checkout and then power loss. `torn_slot_is_published_as_conflict_copy.py` gives the same symptom with no disk error:
+
+1. A checkout's journal shares one flush with its staged files, so power loss can keep the journal and tear a staged file.
+2. The user saves or deletes the destination before the next command.
+3. `has_torn_slot` recognizes a torn file by the destination's old content, or else by the staged file's inode number. If that number has changed too, recovery takes the file for a displaced edit.
+4. After a save, `save_under_new_name` gives it a conflict name, and the step counts as done. The save then **supersedes the update with no conflict or notice**; `cat --at` still returns it.
+
+| Inode numbers after the staged file is truncated | The colleague's files after a save |
+|---|---|
+| Unchanged: tmpfs, or exfat-fuse that stays mounted | The save and the update |
+| Changed by a copy of the directory, as in the script | The save and an empty copy |
+| Changed by a remount of exfat-fuse (one run) | The save and an empty copy |
+
+0.4.0 passes the script, so this is a regression. The script kills the checkout and truncates the staged file; it cuts no power. FAT in the kernel was not available.
+`gannet-disk` creates every file again at a power loss, so its inode numbers change too. That seed's record was not kept, so only the symptom and this property tie it to the script.
+
+#### Seed 18001: verify13-1, in 0.4.0's program
+
+With `field`, `verify` on a compacted device of 0.4.0 reported a version as lost whose working file its user had just overwritten. That is [verify13-1](bugs/verify13-1.md), which 4c50a534 fixed, so it is no open bug of this release.
+It needs no restored home, unlike record9-6, storage10-3 and leave10-2. Its script passes on this release and fails on 0.4.0.
+
+| Check | The device runs 0.4.0 | It runs this release |
+|---|---|---|
+| `field`, seed 18001, `--steps 12` | `verify` on `device2` fails in 2 of 2 fleets | No violation in 3 fleets, one with a relay of 0.4.0 |
+| Sync a file, `compact`, overwrite it, `verify`; also with `cat` or `compact` before `verify` | "lost the content of file versions" | No error |
+| The same with the edit committed, by `commit`, `bundle create` or a sync with the relay, a wiped relay, a second relay or a peer | No error | No error |
 
 ### Finds
 
@@ -59,7 +85,7 @@ A development build with the fixes of access15-1, review15-1 and purge15-3 had o
 | access15-1: a concurrent role change kept a device that a removed one had added | `removal_load.py` | Fixed after a9bc2f69 |
 | access15-2: the same if the removed device is an admin | Its fix's check | **Open** |
 | sim15-19: on exFAT, a save during an update can leave a mixed shapefile | The directory simulation | **Open** |
-| power15-1: an empty conflict copy after power loss | Above | **Open** |
+| power15-1: after power loss, an empty conflict copy and a dropped update | Above | **Open** |
 | rebuild15-1: after another encoder, a bundle lacks compacted files, and `status` reports false losses | Below | **Open** |
 | The manual promised that `synced` covers a change whose notice is still on its way | `synced_event_load.py` | The manual is corrected |
 

@@ -52,8 +52,51 @@ The rebuilding relay refuses after 5 s and the device retries within 4 s, so the
 After such a refusal, that relay's exchanges keep no turn. In `measure_saves_beside_a_relay_that_is_catching_up`, one daemon on VSAT, the slowest save while the relay was catching up went from 4.4 s to 0.8, in two runs each.
 The ship's delay was not reproduced, no test asserts the change, and the first 5 s remain.
 
-**Not explained.** In that run, 78 daemons closed a connection for lack of progress. The five cases whose logs I read were on ships, took 54 to 77 s, and two preceded every fault. Those two synced on a new connection 3 s later.
-My guess is a `Follow` whose wait local media keeps extending, up to its bound of five progress timeouts. One ship's document was never held in a window with three faults, and one on Wi-Fi appeared after 117 s. None was reproduced.
+**Not explained.** One ship's document was never held in a window with three faults, and one on Wi-Fi appeared after 117 s. Neither was reproduced.
+
+## A ship's sync made no progress
+
+**Problem.** In that run, 78 daemons closed a connection for lack of progress. In a later one without faults, about 300 daemons on ships did so 15 times, after 54 to 76 s. The bug is open.
+
+**Wrong guess.** I took it for a `Follow` whose wait for the leader outlasts the stall timeout. It cannot be: `Initiator::awaits_remote` leaves out open followers, so no stall timeout runs for them.
+
+**What the logs show.** They have no transport trace, so the step from them to the cause below is an inference.
+
+- Each of the 12 stalls in the daemon logs that were kept received a multiple of 36 bytes, from 0 to 252, which fits `Changed` notices and nothing else. The relay was sending, and answered no request.
+- The timeout, twice the sum of 20 s and the path's allowance, restarts after 256 session bytes in either direction. So the device wrote almost none.
+- One daemon recorded 3 s of `loss` as its stall began, and afterwards its first `sending`, which grew to all of its time.
+- Eleven of the 12 were connections to the same relay. In that daemon the other relay synced within 2 s of the disconnect. `Turns` counts any received packet as activity, so a blocked connection keeps its turns.
+
+**Cause.** Eight flows on `vsat_tdma`, 512 kbit/s up, block in the same way in virtual time, with one relay. This is a flow that sends small requests, and starts an upload at 12 s:
+
+| Time, s | Estimate of its share, kB/s | Rate, kB/s | Unacknowledged, kB |
+|---|---|---|---|
+| 15 | None | 30 | 10 |
+| 16 | 5,600 | 787 | 271 |
+| 18 | 2.7 | 0.7 | 270 |
+| 51 | 4.0 | 3.0 | 262 |
+| 91 | 19 | 5.7 | 262 |
+| 101 | 21 | 5.4 | 11 |
+
+The first estimate of the capacity is 39 MB/s on a link of 64 kB/s, as when a pair shares a time slot. `jump_to_capacity` divides it by the sharers and only then applies its limit of 640 KiB per round trip, so the sharers lower nothing.
+The relay's whole initial window of 256 KiB leaves into a full queue, and most is lost. Lost spans are sent before new ones, at the flow's real share, so the flow refuses writes for 83 s. All lanes share that stream, and the session's priority ends at the write.
+A remembered capacity would bound the jump, but a follower may have measured none, and `RateController::restart` discards it. The simulated flows remember none.
+
+The table has the longest time for which one of the eight flows refused writes, in seconds. Each uploads 1.5 MB. The two changes were trials, and are not in the code.
+
+| Limit of the jump | All start together, 30 seeds: median; worst; runs of 54 s or more | Starts 2 s apart, 130 seeds |
+|---|---|---|
+| Now | 51; 92; 11 | 37; 83; 8 |
+| Divided by the sharers | 23; 38; 0 | 31; 54; 1 |
+| `STARTUP_WINDOW_BYTES` per round trip on a shared link | 4.7; 25; 0 | 7.2; 19; 0 |
+
+If the relay cannot tell that the flows share a link, 61 of 150 runs reach 54 s, and the worst takes 236 s. Uploads that are divided between two relays are partly in that state, since each counts only its own connections.
+The simulated allowances are often larger than those in the logs, so few of these runs would have ended in a disconnect. The wait is the same either way.
+
+**Proposed fix.** Take the last row wherever no remembered capacity bounds the estimate, and keep `expected_capacity` across a restart. Its cost on fast shared links, such as a Starlink camp, was not measured, and that decides whether it needs a second estimate instead.
+A connection whose writes are blocked should also lose its turns, so that the other relay takes the work. A longer stall timeout is no fix: the reconnect is what discards the lost bytes.
+
+`upload_on_a_shared_vsat_link_blocks_writes_for_less_than_the_stall_timeout` is expected to fail. It covers the blocked writes, and not the driver's disconnect or the turns.
 
 ## False trials of TCP
 

@@ -420,3 +420,25 @@ fn transfer_follows_a_path_that_becomes_17_times_as_long() {
         );
     }
 }
+
+/// An open bug of `docs/known-issues.md`. Packets of one TDMA slot overstate the capacity, so a flow sends 256 KiB
+/// into a full queue. Until it has retransmitted them at its share of the link, no session message can be written.
+#[test]
+#[should_panic(expected = "a flow refused writes")]
+fn upload_on_a_shared_vsat_link_blocks_writes_for_less_than_the_stall_timeout() {
+    /// The shortest timeout after which a daemon on this link reported "the sync made no progress".
+    const STALL_TIMEOUT: Duration = Duration::from_secs(54);
+    let link = LinkParameters::for_site(Duration::from_millis(650), [2000, 512], 0.005);
+    for seed in 0..16 {
+        let scenario = Scenario {
+            profile: "vsat_tdma".parse().unwrap(),
+            upload_delays: Vec::from_iter((0..8).map(|index| Duration::from_secs(2 * index))),
+            ..Scenario::new(link, seed, &[1_500_000; 8], 0)
+        };
+        let delay = scenario.run().unwrap().max_write_delay;
+        assert!(
+            delay < STALL_TIMEOUT,
+            "a flow refused writes for {delay:.1?} with seed {seed}, expected less than {STALL_TIMEOUT:?}"
+        );
+    }
+}

@@ -22,6 +22,9 @@ const IP_AND_UDP_HEADER_BYTES: usize = 28;
 const PACKET_OVERHEAD_BYTES: usize = 27;
 /// The idle timeout of the driver, which ends a connection once the flow's allowance has passed too.
 const DRIVER_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The size and the interval of a device's requests during its [`Scenario::upload_delays`].
+const SMALL_REQUEST_BYTES: usize = 150;
+const SMALL_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
 /// The period of every stream. It is a large prime, so a misplaced range shows.
 const PATTERN_BYTES: usize = 1_000_003;
 /// Timers fire at multiples of this, as tokio's do.
@@ -53,6 +56,8 @@ pub(super) struct Scenario {
     pub device_link: Option<LinkParameters>,
     /// When each device starts. Those beyond the list start at time 0.
     pub start_times: Vec<Duration>,
+    /// How long each device sends only small requests before its upload. It is 0 for those beyond the list.
+    pub upload_delays: Vec<Duration>,
     /// How long each device stays connected after it has finished.
     pub idle_time: Duration,
     /// If the devices have probed the link: the remembered capacity over the real one, or 0 for none.
@@ -86,6 +91,8 @@ pub(super) struct Outcome {
     pub allowance: Allowance,
     /// The arrivals before which the driver or the address validation would have timed out.
     pub timeout_count: usize,
+    /// The longest time for which a device's flow refused writes.
+    pub max_write_delay: Duration,
     /// The longest time that a packet waited in a queue during the second half of the run.
     pub max_late_queue_delay: Duration,
     /// The median of that time over the large packets of the whole run.
@@ -101,6 +108,10 @@ struct Party {
     /// When an unanswered client next probes the path, in its own time.
     probe_time: Duration,
     timeout_count: usize,
+    upload_delay: Duration,
+    /// When the flow was last writable, or no write was due.
+    write_time: Duration,
+    max_write_delay: Duration,
     is_confirmed: bool,
     /// The current or next time without a CPU.
     preemption: std::ops::Range<Duration>,
@@ -159,6 +170,7 @@ impl Scenario {
             has_separate_addresses: false,
             device_link: None,
             start_times: Vec::new(),
+            upload_delays: Vec::new(),
             idle_time: Duration::ZERO,
             memory_factor: None,
             remembered_capacities: None,
@@ -190,6 +202,9 @@ impl Scenario {
                 ]
             })
             .collect();
+        for (client, delay) in parties.iter_mut().step_by(2).zip(&self.upload_delays) {
+            client.upload_delay = *delay;
+        }
         if let Some(factor) = self.memory_factor {
             // A receiver measures a link without the IP headers.
             let remember = |kbit_s| (kbit_s as f64 * 122.0 * factor) as u64;
@@ -340,6 +355,11 @@ impl Scenario {
                     }
                     next_time = next_time.min(start_time + party.probe_time);
                 }
+                if local_time < party.upload_delay {
+                    let request_time =
+                        (count_small_requests(local_time) + 1) * SMALL_REQUEST_INTERVAL;
+                    next_time = next_time.min(start_time + request_time.min(party.upload_delay));
+                }
                 let deadline = start_time + party.flow.get_deadline();
                 assert!(
                     deadline > now,
@@ -382,6 +402,11 @@ impl Scenario {
                 return Ok(Outcome {
                     median_queue_delay: delays.get(delays.len() / 2).copied().unwrap_or_default(),
                     completion_times,
+                    max_write_delay: clients
+                        .clone()
+                        .map(|party| party.max_write_delay)
+                        .max()
+                        .unwrap_or_default(),
                     recovery_times,
                     throttlings: clients.map(|party| party.throttling).collect(),
                     bytes_before_throttling,
@@ -413,6 +438,9 @@ impl Party {
             start_time,
             probe_time: compute_pending_interval(Duration::ZERO),
             timeout_count: 0,
+            upload_delay: Duration::ZERO,
+            write_time: Duration::ZERO,
+            max_write_delay: Duration::ZERO,
             is_confirmed: false,
             preemption: Duration::ZERO..Duration::ZERO,
             written_bytes: 0,
@@ -472,11 +500,17 @@ impl Party {
             scenario.download_bytes + MESSAGE_BYTES,
         );
         let due_bytes = match self.flow.role {
+            Role::Client if now < self.upload_delay => client_bytes
+                .min(MESSAGE_BYTES + SMALL_REQUEST_BYTES * count_small_requests(now) as usize),
             Role::Client => client_bytes,
             Role::Server if self.read_bytes < MESSAGE_BYTES => 0,
             Role::Server if self.read_bytes < client_bytes => scenario.download_bytes,
             Role::Server => server_bytes,
         };
+        if self.written_bytes == due_bytes || self.flow.is_writable() {
+            self.write_time = now;
+        }
+        self.max_write_delay = self.max_write_delay.max(now - self.write_time);
         while self.written_bytes < due_bytes && self.flow.is_writable() {
             let end = due_bytes.min(self.written_bytes + 4096);
             let bytes = get_stream_bytes(self.written_bytes, end - self.written_bytes);
@@ -557,6 +591,11 @@ impl Network {
             );
         }
     }
+}
+
+/// Returns how many times [`SMALL_REQUEST_INTERVAL`] has passed at a device's `time`.
+fn count_small_requests(time: Duration) -> u32 {
+    time.div_duration_f64(SMALL_REQUEST_INTERVAL) as u32
 }
 
 /// Returns up to [`PATTERN_BYTES`] of every stream, from `offset`.

@@ -157,6 +157,6 @@ Offices' media no longer suffers from it. Six media samples of ships and huts fr
 |---|---|---|
 | Offices | The goal is 235 ms for a floor of 90. The probe and the handshake take 80 ms, and the device's flushes and computing are in no floor. | With no slow disk, no media and a healthy host, the median is 1.7 floors and p99 6.1. A disk with 20 ms flushes makes the median 2.4. |
 | Camps | Four devices agree on a leader, and store and check out what it forwards, within a floor of 190 ms | 2.0 to 2.2 floors at the median on a healthy host, and 3.2 with a slow disk. [Alone, a camp takes 101 ms longer](camps-and-bad-links.md) than one device. |
-| Ships | Work shares a link of 512 kbit/s with the media of eight devices, and the floor gives work the whole link | On a healthy host, p99 is 2.0 floors without media and 4.2 with it |
+| Ships | Work shares a link of 512 kbit/s with the media of eight devices, and the floor gives work the whole link | On a healthy host, p99 is 2.0 floors without media and 4.2 with it. Waits of a minute probably come from [an overestimate of the shared link](unsteady-links.md#a-ships-sync-made-no-progress), whose fix was found too late to be measured. |
 | Wi-Fi, cellular, huts | One lost packet or probe, or a drop of the link's rate, exceeds half a floor | The medians are 1.0 to 1.2, and [the transport alone](camps-and-bad-links.md) meets the goal in 97% to 99% of later syncs |
 | All, with a mirror | Each change costs an exchange with both relays | The third run's figures above |

@@ -45,7 +45,7 @@ A development build with the fixes of access15-1, review15-1 and purge15-3 had o
 | `gannet-check`: 7 fleets, 4 of them mixed, with 1,213 kills and 512 power losses | 18000, 18100, 18200 | **Two failed**, below |
 | The theft simulation (500); `--file-sets` (300) | 920000000 | **Two mixed sets**, also on a9bc2f69: 920000002 on Windows, and 920000133 on FAT. Neither was traced to a listed bug. |
 
-#### Seed 18100: power15-1, which is open
+#### Seed 18100: power15-1
 
 With `gateway --power-loss --bucket`, a device published an empty `NAME.conflict-ID.jpg` that nobody had written, after two disk errors and several power losses.
 Three repetitions of that seed on a9bc2f69 passed, as did scenarios with one fault in a checkout and then power loss. `torn_slot_is_published_as_conflict_copy.py` gives the same symptom with no disk error:
@@ -85,7 +85,7 @@ It needs no restored home, unlike record9-6, storage10-3 and leave10-2. Its scri
 | access15-1: a concurrent role change kept a device that a removed one had added | `removal_load.py` | Fixed after a9bc2f69 |
 | access15-2: the same if the removed device is an admin | Its fix's check | **Open** |
 | sim15-19: on exFAT, a save during an update can leave a mixed shapefile | The directory simulation | **Open** |
-| power15-1: after power loss, an empty conflict copy and a dropped update | Above | **Open** |
+| power15-1: after power loss, an empty conflict copy and a dropped update | Above | [Fixed](bugs/power15-1.md) |
 | rebuild15-1: after another encoder, a bundle lacks compacted files, and `status` reports false losses | Below | **Open** |
 | The manual promised that `synced` covers a change whose notice is still on its way | `synced_event_load.py` | The manual is corrected |
 

@@ -8,6 +8,7 @@
 //!
 //! A replaced or removed file moves into the staging directory, and is checked again there. Where
 //! the file system has neither an atomic exchange nor hard links, a copy does, unless the file is large and unmodified.
+//! If a batch replaces a file by a rename, its staged files are durable before the journal is written.
 //! After a crash or an I/O error, what each staging slot holds tells how far its step got.
 //! A database is updated in place instead, and its slot is renamed once that has committed.
 //! Slots are filled or emptied only while the absence of an earlier journal is durable.
@@ -81,6 +82,11 @@ pub(super) struct Step {
 }
 
 impl Step {
+    /// Returns whether the staged file replaces `old` by a rename, which moves `old` into `slot`.
+    pub fn is_exchange(&self) -> bool {
+        self.old.is_some() && self.new.is_some() && !self.is_in_place
+    }
+
     /// Returns the step that renames the file in `slot`, whatever `old` contains.
     fn new_rename(
         path: &TreePath,

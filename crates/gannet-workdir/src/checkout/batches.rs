@@ -254,13 +254,16 @@ impl<'a> BatchRunner<'a> {
         if steps.is_empty() {
             return Ok(());
         }
-        let (mut errors, step_count) = (stager.flush_steps(steps)?, steps.len());
+        // The slot of an exchange can hold a displaced edit, which recovery cannot distinguish from a torn
+        // staged file. Its journal is therefore written only once the staged file is durable.
+        let includes_journal = !steps.iter().any(|(_, step)| step.is_exchange());
+        let (mut errors, step_count) = (stager.flush_steps(steps, includes_journal)?, steps.len());
         steps.retain(|(task, step)| {
             let error = errors.remove(&step.slot);
             (error.map(|error| failures.push((task, error.into())))).is_none()
         });
         fail_whole_sets(steps, failures);
-        if steps.len() < step_count {
+        if !includes_journal || steps.len() < step_count {
             let journal =
                 (!steps.is_empty()).then(|| encode_steps(steps.iter().map(|(_, step)| step)));
             (self.locked.installer).write_journal(journal, SlotState::Durable)?;

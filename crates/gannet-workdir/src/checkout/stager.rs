@@ -216,12 +216,20 @@ impl<'a> Stager<'a> {
         }
     }
 
-    /// Writes the journal of `steps`, and makes it durable together with their staged files and the descriptions
-    /// of their views. Returns the error of each slot whose file failed.
-    pub fn flush_steps(&self, steps: &[(&Task, Step)]) -> Result<HashMap<usize, io::Error>> {
+    /// Makes the staged files of `steps` and the descriptions of their views durable. With `includes_journal`, it
+    /// writes their journal, which shares that flush. Returns the error of each slot whose file failed.
+    pub fn flush_steps(
+        &self,
+        steps: &[(&Task, Step)],
+        includes_journal: bool,
+    ) -> Result<HashMap<usize, io::Error>> {
         let (workdir, staging) = (self.workdir, &self.installer.staging);
-        let journal = encode_steps(steps.iter().map(|(_, step)| step));
-        (self.installer).write_journal(Some(journal), SlotState::Unflushed)?;
+        let mut targets = Vec::new();
+        if includes_journal {
+            let journal = encode_steps(steps.iter().map(|(_, step)| step));
+            (self.installer).write_journal(Some(journal), SlotState::Unflushed)?;
+            targets.push(FlushTarget::Journal);
+        }
         let files = steps.iter().filter(|(_, step)| step.new.is_some());
         let slots = Vec::from_iter(files.map(|(_, step)| step.slot));
         let entries = steps.iter().filter_map(|(task, _)| task.entry.as_ref());
@@ -229,11 +237,7 @@ impl<'a> Stager<'a> {
             .filter(|entry| entry.is_view())
             .map(|entry| &entry.base);
         let views = ViewDescriptions::new(&workdir.repository, view_bases);
-        let mut targets = vec![
-            FlushTarget::Journal,
-            FlushTarget::Staging,
-            FlushTarget::Views,
-        ];
+        targets.extend([FlushTarget::Staging, FlushTarget::Views]);
         let plain_paths = std::mem::take(&mut *self.plain_paths.lock());
         targets.extend(plain_paths.into_iter().map(FlushTarget::Plain));
         let flush =

@@ -12,3 +12,5 @@
 - **Test.** `faults/torn_slot_is_published_as_conflict_copy.py`.
 - **Simulation.** The new call order changes what each seed does. Of 750 `--file-sets` seeds from 920000000, two mixed a set before (920000002 and 920000133), and one does now (920000036).
   That seed also fails if recovery treats the slots as unflushed, as it did before. Its cause was not traced. 300 `--directories` seeds from 930000000 pass.
+
+The new order of calls changed what the seeds of `open_file_set_seeds_still_mix_versions` do. That bug is still open, and the test now has seed 920000036.

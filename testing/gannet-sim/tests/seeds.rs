@@ -139,13 +139,12 @@ fn late_content_seeds_lose_no_record_behind_an_intermediate_version() {
 #[test]
 #[cfg(target_os = "linux")]
 fn open_file_set_seeds_still_mix_versions() {
-    for seed in [920_000_002, 920_000_133] {
-        let result = gannet_sim::run_file_set_seed(seed, false);
-        assert!(
-            matches!(result, Err(gannet_sim::Violation::MixedFileSet { .. })),
-            "seed {seed} no longer mixes a set; remove it here and from docs/known-issues.md"
-        );
-    }
+    let seed = 920_000_036;
+    let result = gannet_sim::run_file_set_seed(seed, false);
+    assert!(
+        matches!(result, Err(gannet_sim::Violation::MixedFileSet { .. })),
+        "seed {seed} no longer mixes a set; remove it here and from docs/known-issues.md"
+    );
 }
 
 #[test]

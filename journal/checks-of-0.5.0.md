@@ -45,6 +45,9 @@ A development build with the fixes of access15-1, review15-1 and purge15-3 had o
 | `gannet-check`: 7 fleets, 4 of them mixed, with 1,213 kills and 512 power losses | 18000, 18100, 18200 | **Two failed**, below |
 | The theft simulation (500); `--file-sets` (300) | 920000000 | **Two mixed sets**, also on a9bc2f69: 920000002 on Windows, and 920000133 on FAT. Neither was traced to a listed bug. |
 
+A development build of `cdde306a`, which has all five later fixes, then passed `gannet-check --power-loss`: 11 fleets, 4,301 kills and 2,476 power losses, with no violation.
+The runs were `gateway --bucket`, `field`, `transfers --bucket`, and `disks` with a relay and a device on 0.4.0, from seeds 19100, 19200, 19300 and 19400.
+
 #### Seed 18100: power15-1
 
 With `gateway --power-loss --bucket`, a device published an empty `NAME.conflict-ID.jpg` that nobody had written, after two disk errors and several power losses.
